@@ -99,4 +99,8 @@ The first version asked the books for the store's URL, and lost the payment in t
 
 At first these stories passed with no store, because only one shard lost power, and the others had heard of the commit within a second.
 
-So the setting stays opt-in, because a stalled store bounds nothing. One more case has no story: a survivor that was rolled back to before `store attach` knows of no store, and checks nothing. `init --store` rules that out, since the cluster file then names it.
+So the setting stays opt-in, because a stalled store bounds nothing.
+
+**A survivor that had gone back to before `store attach`** knew of no store, checked nothing, and vacated the seat, which lost the payment on real processes. Its peers knew better, but gave their promises without looking. Now the request has the end of the longest log, and each peer promises only once its own store has nothing beyond that. A peer that has not rebooted reads the store when it is asked. Passing the store's URL on was the other option, but no report has room for it, and two survivors may know of different ones.
+
+That leaves a store that *no* survivor has heard of, because the attachment itself was only on the late machine and the two volumes that went back. Those four disks are the same as in a cluster that never had a store. `init --store` rules even that out, since the cluster file then names it.

@@ -356,6 +356,28 @@ async fn a_store_keeps_lost_after_ms_from_going_on_with_disks_that_have_gone_bac
     trap.assert_remembers().await;
 }
 
+/// B and C know of no store, so they would vacate A's seat if D and E did not check it for them.
+#[tokio::test]
+async fn so_it_does_if_they_have_gone_back_to_before_it_was_attached() {
+    let (trap, store) = (Trap::with(true, Some(2_000)).await, tempfile::tempdir().unwrap());
+    let Trap { dev, wallets: [alice, bob] } = &trap;
+    let before = [B, C].map(|it| SavedLog::of(&dev.dir_of(it)));
+    dev.run(&format!("store attach file://{}", store.path().display())).await.says(0, "current");
+    for node in [D, E] {
+        dev.caught_up(node).await;
+    }
+    trap.tell_d_and_e(Fault::Isolate).await;
+    assert_eq!(dev.pay(*alice, *bob, 60, Tier::Safe).await.0.status, Status::Completed);
+    await_next_object(store.path()).await;
+    trap.reboot().await;
+    before.into_iter().for_each(SavedLog::roll_back);
+    trap.resume_all_but_a().await;
+    trap.assert_waits().await;
+    trap.assert_waits().await;
+    dev.resume(A).await;
+    trap.assert_remembers().await;
+}
+
 /// Only an object that is begun after a payment is sure to have it.
 async fn await_next_object(store: &Path) {
     let objects = files_in(store).len();

@@ -66,6 +66,8 @@ pub(super) struct Recovery {
     reports_due: BySeat<Option<Ask>>,
     absence: Option<vacancy::Absence>,
     shipped: Shipped,
+    /// When a peer last asked for a promise.
+    canvassed_at: Option<Instant>,
     canvass: Option<promises::Canvass>,
     /// What it has promised a peer, which its standing records.
     promise: Option<Promise>,
@@ -101,6 +103,7 @@ impl Recovery {
             reports_due: BySeat::default(),
             absence: None,
             shipped: Shipped::default(),
+            canvassed_at: None,
             canvass: None,
             promise,
             detours: Default::default(),

@@ -5,15 +5,18 @@
 //! promises two seats at once, or one while another is vacant. Any two such groups of four share three
 //! replicas, so a disk that forgets its promise lets no second vacancy through.
 //!
+//! Each of them also checks the logs against the store that it knows of, since the disk of the replica that asks
+//! may have gone back to before that store was attached.
+//!
 //! No time ends a promise, since its vacancy may lie on a disk that is away. One of two facts does:
 //!
 //! - The seat's holder has risen to that vacancy, or above it.
 //! - Every seat holds a commit beyond the log of the replica that asked. That one has then spoken since,
 //!   and so has told of any vacancy, and it uses no promise that was made for a shorter log.
 
-use super::Consensus;
+use super::{Consensus, Shipped};
 use crate::Seat;
-use crate::entry::BySeat;
+use crate::entry::{BySeat, Position};
 use crate::message::Body;
 use crate::outbox::After;
 use crate::record::Promise;
@@ -39,16 +42,23 @@ impl Consensus {
         self.recovery.canvass = Some(Canvass { promise, given });
         let mut awaited = self.config.peers().filter(|&it| it != seat && !given[usize::from(it)]);
         if earlier.is_none() || self.now >= self.recovery.greet_at {
+            let longest = self.longest_log(&[seat]);
             for peer in awaited.clone() {
-                self.outbox.send(After::Nothing, peer, Body::AskPromise(promise));
+                self.outbox.send(After::Nothing, peer, Body::AskPromise(promise, longest));
             }
         }
         awaited.next().is_none()
     }
 
-    pub(crate) fn handle_ask_promise(&mut self, from: Seat, promise: Promise) {
+    pub(crate) fn handle_ask_promise(&mut self, from: Seat, promise: Promise, longest: Position) {
+        self.recovery.canvassed_at = Some(self.now);
+        let has_all_shipped = match self.recovery.shipped {
+            Shipped::Nowhere => true,
+            Shipped::Unread => false,
+            Shipped::Through(commit) => commit <= longest,
+        };
         let is_silent = |seat| self.is_peer(seat) && self.silence(seat) >= self.least_silence();
-        if is_silent(promise.seat) && self.may_promise(promise) {
+        if is_silent(promise.seat) && has_all_shipped && self.may_promise(promise) {
             // Of two promises about one seat, it keeps whatever lasts longer.
             let earlier = self.recovery.promise.unwrap_or(promise);
             let vacancy = promise.vacancy.max(earlier.vacancy);
@@ -62,6 +72,11 @@ impl Consensus {
         if let Some(canvass) = self.recovery.canvass.as_mut().filter(|it| it.promise == promise) {
             canvass.given[usize::from(from)] = true;
         }
+    }
+
+    /// Whether a peer is asking it for a promise, for which it needs to be [told of the store](Self::set_shipped).
+    pub fn is_canvassed(&self) -> bool {
+        self.recovery.canvassed_at.is_some_and(|at| self.now < at + self.least_silence())
     }
 
     pub(super) fn drop_ended_promise(&mut self) {

@@ -143,7 +143,7 @@ impl Consensus {
             !roster.is_vacant(seat) && theirs.chain([self.silence(seat)]).any(|it| it < silence)
         };
         let doubts = reports.iter().map(|report| report.doubt).chain([rejoin.doubt()]);
-        let longest = reports.iter().map(|report| report.last).fold(self.last_position(), Ord::max);
+        let longest = self.longest_log(lost);
         let shipped = match self.recovery.shipped {
             Shipped::Through(commit) => commit,
             Shipped::Nowhere | Shipped::Unread => Position::default(),
@@ -161,6 +161,14 @@ impl Consensus {
         } else {
             Ok(())
         }
+    }
+
+    /// Of the survivors that it has heard lately, and its own.
+    pub(super) fn longest_log(&self, lost: &[Seat]) -> Position {
+        let survivors = self.roster.seated_peers(&self.config).filter(|seat| !lost.contains(seat));
+        let reports = survivors
+            .filter_map(|it| self.recovery.rejoin.recent_report(self.now, &self.config, it));
+        reports.map(|report| report.last).fold(self.last_position(), Ord::max)
     }
 
     /// For how long this process has not heard `seat`.
