@@ -679,3 +679,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [509](bugs/bug-509-payroll-waited-for-the-store.md) | A new payroll waited for the store |
 | [511](bugs/bug-511-gap-in-the-store-at-a-doubling.md) | A doubling left a gap in a slow store's log |
 | [514](bugs/bug-514-plain-copy-of-the-log-alone.md) | A plain copy of the log alone was not noticed |
+| [517](bugs/bug-517-rows-without-their-run.md) | A restore had a payroll's rows without their run |

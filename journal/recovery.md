@@ -44,3 +44,20 @@
 **Tests.** `crates/cli/tests/cluster/http/outcomes.rs` and `backup_escrow.rs`, and `tests/test_recover.py` with the events of `f6c168bc`.
 
 Webhooks at first got openings and closings only by name, since millions can come at once. That left gaps in the numbers, broke the promise of every committed event, and made `recover` distrust a webhook's files. The probes from outside caught it. A webhook now gets what a stream gets.
+
+## A payment whose end is lost
+
+`recover` goes on past a shard that lags in the store. So it could bring back a debit without the closing of its payee that had come *before* it. The payer had been told `refunded`, and the end of the recovery completed the payment. That is a decision, and one against a state in which the lost cluster had never been. A lost ceiling does the same.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse only if the payee is unknown, as after [bug 501](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A known payee proves nothing about a lost closing |
+| Refuse only if the debit is later than the payee's log | It goes by two shards' clocks |
+| Tell nobody of a closing or a return until the store has it | A store that fails may delay no payment |
+| **Refuse every later debit of the store that has no end** | Chosen. It reads no clock, and deletes the rule for unknown payees. The ID stays unused, and saved events or `--past-gaps` bring it back |
+
+The price is that payments which waited for a dead shard need that flag, although they had no end to lose. Nothing in the store tells them from the others.
+
+A second way was the store's last second, which `recover` leaves out. A closing there was dropped, and older escrow to that wallet was completed. Such a closing now shows that all which the wallet had not been credited went back.
+
+The backup's own escrow cannot be refused, so there [it has no fix](no-fix.md#backups).

@@ -33,6 +33,6 @@ One shard could not write to the store while others could, or had lost its major
 | one shard did | 11,525 | 2,545 | 6 | 7,021 | 2, for missing legs or ends |
 | two shards did | 9,498 | 1,875 | 2 | 7,114 | 0 |
 
-**What is left.** One time for all shards relies on their clocks. If the owner's is ahead, an `--at` within that lead can still have a row without its run. A payment in doubt to a *known* wallet is completed, even if the lost commits had closed that wallet and nobody had heard of the return.
+**What was left** is [bug 517](bug-517-rows-without-their-run.md), and a payment that was [completed although its payee had closed](../recovery.md#a-payment-whose-end-is-lost). The third part has since grown to every payment with no known end.
 
 **Tests**, in `crates/cli/tests/cluster/store.rs`: `a_payroll_is_paid_once_although_its_runs_shard_could_not_ship`, `a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused`, `a_restore_has_nothing_that_is_later_than_the_end_of_any_shards_log` and `a_completed_payment_is_not_refunded_because_its_payees_shard_lags`.

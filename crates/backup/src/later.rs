@@ -1,18 +1,22 @@
 //! The events that a store has and a restored cluster lacks, for its recovery.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     path::Path,
     sync::Mutex,
 };
 
 use anyhow::{Result, ensure};
 use tollgate_client::Forks;
-use tollgate_ledger::{Event, Fact, ShardId, Step, TransferId};
+use tollgate_ledger::{Event, Fact, RunId, ShardId, Step, Transfer, TransferId};
 use tollgate_storage::in_parallel;
 use tollgate_store::{Replayed, Source};
 
-use crate::{Scratch, file::Part};
+use crate::{
+    Scratch,
+    file::Part,
+    runs::{Rows, RunHolds, row_hash},
+};
 
 /// A credit of the restored escrow is among so many events after the restore's moment, or else its payer tells of it.
 const CREDITS_SOUGHT: u64 = 100_000;
@@ -28,8 +32,8 @@ pub struct Later {
     pub events: Numbered,
     /// After this time, one shard may have shipped a step of a transfer, and another shard not yet.
     pub whole_ms: u64,
-    /// By shard: the store may lack the opening of a wallet that was paid after this time.
-    pub openings_ms: Vec<u64>,
+    /// By run, the rows that the restored cluster has paid, and has no record of.
+    pub unrecorded: BTreeMap<RunId, Vec<Transfer>>,
 }
 
 /// Which of a store's later events a recovery needs.
@@ -78,21 +82,38 @@ fn read(
     sought: Sought,
     scratch: &Path,
 ) -> Result<(Later, bool)> {
-    let (ends, found) = (source.ends(until_ms)?, Mutex::new((Vec::new(), HashSet::new())));
+    let (ends, found) = (source.ends(until_ms)?, Mutex::new(Found::default()));
     let restored_count = through.len() as u16;
     ensure!(ends.shard_count() % restored_count == 0, "the store has another number of shards");
-    in_parallel(&Vec::from_iter(0..ends.shard_count()), |&shard| {
-        let restored = shard % restored_count;
-        let through = through[usize::from(restored)];
+    let through = |shard: ShardId| through[usize::from(shard % restored_count)];
+    let replay = |shard| {
         let scratch = Scratch::new(Part::Replay.path(scratch, shard))?;
-        let replayed = source.replay(&ends, shard, through, scratch.path())?;
-        let (events, escrow) = select(&replayed, (restored, restored_count), through, sought);
+        anyhow::Ok((source.replay(&ends, shard, through(shard), scratch.path())?, scratch))
+    };
+    in_parallel(&Vec::from_iter(0..ends.shard_count()), |&shard| {
+        let (replayed, mut rows) = (replay(shard)?, Rows::default());
+        let restored = (shard % restored_count, restored_count);
+        let (events, escrow) = select(&replayed.0, restored, through(shard), sought, &mut rows);
         let mut found = found.lock().expect("nothing panics with it");
-        found.0.extend(events);
-        found.1.extend(escrow.into_keys());
+        found.events.extend(events);
+        found.escrow.extend(escrow.into_keys());
+        found.recorded.extend(rows.recorded);
+        found.paid.extend((shard < restored_count).then_some((shard, rows.paid)));
         anyhow::Ok(())
     })?;
-    let (mut events, escrow) = found.into_inner().expect("nothing has panicked");
+    let Found { mut events, escrow, recorded, paid } =
+        found.into_inner().expect("nothing has panicked");
+    let mut unrecorded = BTreeMap::<_, Vec<_>>::new();
+    for (shard, _) in paid.iter().filter(|(_, rows)| rows.iter().any(|it| !recorded.contains(it))) {
+        let (replayed, mut holds) = (replay(*shard)?, RunHolds::default());
+        for (_, event) in numbered(&replayed.0).take_while(|it| it.0 <= through(*shard)) {
+            if let Some((run, row)) = holds.paid_row(&event)
+                && !recorded.contains(&row_hash(run, row))
+            {
+                unrecorded.entry(run.clone()).or_default().push(row.clone());
+            }
+        }
+    }
     // Both halves have what came before a doubling.
     events.sort_by_key(|it| (it.0, it.1));
     events.dedup_by_key(|it| (it.0, it.1));
@@ -104,7 +125,21 @@ fn read(
     };
     let has_ended = count(|it| matches!(it, Step::Debited(_)))
         == count(|it| matches!(it, Step::Settled | Step::Refunded(_)));
-    Ok((Later { events, whole_ms: ends.whole_ms, openings_ms: ends.openings_ms() }, has_ended))
+    Ok((Later { events, whole_ms: ends.whole_ms, unrecorded }, has_ended))
+}
+
+/// What the shards' replays have given.
+#[derive(Default)]
+struct Found {
+    events: Numbered,
+    escrow: HashSet<TransferId>,
+    /// The hashes of the rows that the restored shards have recorded, and that each has paid.
+    recorded: HashSet<u64>,
+    paid: Vec<(ShardId, Vec<u64>)>,
+}
+
+fn numbered(replayed: &Replayed) -> impl Iterator<Item = (u64, Event)> {
+    replayed.events(0).flat_map(|(first, events)| (first..).zip(events))
 }
 
 /// One transfer's events so far.
@@ -121,9 +156,10 @@ fn select(
     (restored, restored_count): (ShardId, u16),
     through: u64,
     sought: Sought,
+    rows: &mut Rows,
 ) -> (Numbered, HashMap<TransferId, Story>) {
     let (forks, mut later, mut escrow) = (Forks::of(&replayed.books), Vec::new(), HashMap::new());
-    for (number, event) in replayed.events(0).flat_map(|(first, events)| (first..).zip(events)) {
+    for (number, event) in numbered(replayed) {
         let origin = forks.origin(number);
         let shard = if origin % restored_count == restored { origin } else { restored };
         let is_wanted = |(id, step): (_, &Step)| {
@@ -134,6 +170,7 @@ fn select(
             later.push((shard, number, event.clone()));
         }
         if number <= through {
+            rows.note(&event);
             follow(&mut escrow, (shard, number, event));
         } else if sought.is_all() || step_of(&event).is_some_and(is_wanted) {
             later.push((shard, number, event));

@@ -26,6 +26,7 @@ mod manifest;
 mod period;
 mod reminder;
 mod restore;
+mod runs;
 mod take;
 #[cfg(test)]
 mod tests;

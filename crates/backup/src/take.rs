@@ -28,6 +28,7 @@ use crate::{
     file::{Part, Writer},
     flaw, folder, history,
     reminder::{Bookmark, Reminder, announce_backup},
+    runs,
 };
 
 /// A server drops a client for which it has 16 MiB queued, and a piece of books is a little over 256 KiB.
@@ -120,6 +121,7 @@ async fn fetch(
         if tried > 0 || client.cluster().settings.retention().is_some() {
             announce_backup(client).await;
         }
+        let begun = if tried > 0 { Some(runs::last_events(patient).await?) } else { None };
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         ensure!(!client.is_outdated(), "the shards have been doubled");
         let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
@@ -131,6 +133,7 @@ async fn fetch(
         if !Bookmark::tell_all(bookmarks).await {
             continue;
         }
+        let ended = runs::last_events(patient).await?;
         let ends = each_shard(&checkpoint, |shard, cut| {
             fetch_page(patient, shard, cut.last_event, after(cut.last_event.saturating_sub(1)))
         });
@@ -151,6 +154,9 @@ async fn fetch(
                 .during(fetch_books(patient, dir, shard, cut))
         });
         let Some(books) = books.await? else { continue };
+        if runs::is_torn(patient, &checkpoint.cuts, (begun, ended)).await? {
+            continue;
+        }
         let events = each_shard(&checkpoint, |shard, cut| {
             let (start, end) = (starts[usize::from(shard)], ends[usize::from(shard)].1);
             let bookmark = &bookmarks[usize::from(shard)];

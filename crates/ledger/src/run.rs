@@ -30,7 +30,7 @@ pub const RUN_PAGE_ROWS: usize = 64;
 const STEP_MS_MIN: u64 = 1 << 10;
 
 /// A run's name, which is unique among its owner's runs.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct RunId {
     /// The wallet that stands for the firm. Without one, the run is the cluster's own.
     pub owner: Option<WalletId>,

@@ -1,4 +1,4 @@
-//! Bug 375: a backup over a link that is slow but steady.
+//! Backups over a link that is slow but steady, as in bug 375.
 
 use std::{
     path::Path,
@@ -6,15 +6,18 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream};
+use tempfile::TempDir;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    sync::OnceCell,
     time::sleep,
 };
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::{Tier, WalletId};
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, Node};
 
 use crate::harness::{Dev, files_in, payment};
 
@@ -102,4 +105,50 @@ async fn a_backup_that_fails_lets_the_horizon_go() {
     std::fs::create_dir(dir.join("shard-0.events")).unwrap();
     backup.await.unwrap_err();
     dev.pay_until_forgotten((alice, bob), alice).await;
+}
+
+/// The backup's request reaches the payer's shard only once a payroll has been paid there.
+#[tokio::test]
+async fn a_backup_has_the_run_of_each_row_that_it_has() {
+    let dev = Dev::start_with(2, 1, |it| it.settings.checkpoint_interval_ms = 3_600_000).await;
+    let (payer, payee) = (dev.wallet(1, 100).await, dev.wallet(1, 0).await);
+    let (kept, listener) =
+        (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (file, dir) = (kept.path().join("jan.csv"), kept.path().join("backup"));
+    std::fs::write(&file, format!("to,amount\n{payee},10\n")).unwrap();
+    let pay = format!("transfer --csv {} --from {payer} --key jan", file.display());
+    dev.part_first_two_shards().await;
+    let mut cluster = Cluster::clone(&dev.client.cluster());
+    let port = &mut cluster.shards[1].seats[0].port;
+    let port = std::mem::replace(port, listener.local_addr().unwrap().port());
+
+    let owners_cut = async || dev.status(Node { shard: 0, seat: 0 }).await.unwrap().checkpoint;
+    let (before, paid) = (owners_cut().await, OnceCell::new());
+    let relay = async |client: TcpStream| {
+        let (mut from_client, mut to_client) = client.into_split();
+        let (mut from_replica, mut to_replica) =
+            TcpStream::connect(("127.0.0.1", port)).await?.into_split();
+        tokio::spawn(async move { io::copy(&mut from_replica, &mut to_client).await });
+        let mut bytes = vec![0; 1 << 16];
+        while let count @ 1.. = from_client.read(&mut bytes).await? {
+            sleep(Duration::from_millis(100)).await;
+            if owners_cut().await > before {
+                paid.get_or_init(async || _ = dev.run(&pay).await.says(0, "paid now")).await;
+            }
+            to_replica.write_all(&bytes[..count]).await?;
+        }
+        io::Result::Ok(())
+    };
+    let callers = stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
+    let client = Client::new(cluster, Options::default()).unwrap();
+    tokio::select! {
+        taken = Backup::take(&client, &dir) => drop(taken.unwrap()),
+        () = callers.for_each_concurrent(None, async |it| _ = relay(it).await) => unreachable!(),
+    }
+    assert!(paid.initialized());
+
+    let dev = crate::backup::replace(dev, &dir).await;
+    dev.run("set --reset recovering").await.says(0, "");
+    dev.run(&format!("{pay}uary")).await;
+    assert_eq!(dev.finals([payer, payee]).await, [90, 10], "it was paid twice");
 }

@@ -11,13 +11,14 @@ use futures::future::join_all;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::time::sleep;
-use tollgate_ledger::{Status, Tier, Transfer, WalletId};
+use tollgate_client::Outcome;
+use tollgate_ledger::{Reason, Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, Config, FaultRequest};
-use tollgate_wire::{Refusal, StoreStatus};
+use tollgate_wire::{Node, Refusal, StoreStatus};
 
 use crate::{
     backup::run,
-    harness::{Dev, Load, Ran, copy_folder, files_in, payment, until},
+    harness::{Dev, Load, Ran, ShiftedClock, copy_folder, files_in, payment, until},
 };
 
 /// A store and its key, which outlive their clusters.
@@ -651,6 +652,23 @@ async fn a_restore_has_nothing_that_is_later_than_the_end_of_any_shards_log() {
     assert_eq!(dev.finals([from, to]).await, [93, 7]);
 }
 
+/// Pays from shard 1 to shard 0. Shard 1 ships the debit and nothing later, and then the cluster is lost.
+async fn pay_and_lose_the_end(
+    store: &Store,
+    dev: Dev,
+    (payer, payee): (WalletId, WalletId),
+) -> Outcome {
+    let slow = FaultRequest { hold_ms: Some(2_500), ..FaultRequest::new(Action::SlowDisk, 0) };
+    dev.fault_with(slow).await.unwrap();
+    let (_, payment) = dev.pay(payer, payee, 7, Tier::Fast).await;
+    sleep(Duration::from_millis(1_800)).await;
+    let mend = block(&store.folder_of(1));
+    let told = payment.settled().await.unwrap();
+    drop(dev);
+    mend();
+    told
+}
+
 /// The store has the debit, and neither the payee's opening nor any word of the credit.
 #[tokio::test]
 async fn a_completed_payment_is_not_refunded_because_its_payees_shard_lags() {
@@ -659,22 +677,15 @@ async fn a_completed_payment_is_not_refunded_because_its_payees_shard_lags() {
     store.attach(&dev).await;
     let mend_payees = block(&store.folder_of(0));
     let payee = dev.wallet(0, 0).await;
-    let slow = FaultRequest { hold_ms: Some(2_500), ..FaultRequest::new(Action::SlowDisk, 0) };
-    dev.fault_with(slow).await.unwrap();
-    let (_, payment) = dev.pay(payer, payee, 7, Tier::Fast).await;
-    sleep(Duration::from_millis(1_800)).await;
-    let mend_payers = block(&store.folder_of(1));
-    let told = payment.settled().await.unwrap();
+    let told = pay_and_lose_the_end(&store, dev, (payer, payee)).await;
     assert_eq!(told.status, Status::Completed);
-    drop(dev);
     mend_payees();
-    mend_payers();
 
     let (dev, recover) = (store.start(2, "").await, format!("recover {}", store.words()));
     dev.run(&recover).await.says(3, "may lack its payee's opening");
     assert_eq!(status_of(&dev, &told.transfer).await, None);
     dev.client.open([payee]).await.unwrap();
-    dev.run(&recover).await.says(0, "0 refused");
+    dev.run(&format!("{recover} --past-gaps")).await.says(0, "0 refused");
     dev.run("set --reset recovering").await.says(0, "");
     assert_eq!(status_of(&dev, &told.transfer).await, Some(Status::Completed));
 }
@@ -708,4 +719,69 @@ async fn a_run_that_is_made_from_its_paid_rows_can_be_finished() {
     dev.run(&format!("{pay} --key jan")).await.says(3, "--amend");
     dev.run(&format!("{pay} --key jan --amend")).await.says(0, "paid earlier: 1 row");
     assert_eq!(dev.finals([payer, payees[0], payees[1]]).await, [70, 10, 20]);
+}
+
+#[tokio::test]
+async fn a_payroll_is_paid_once_although_the_clock_of_its_runs_shard_was_ahead() {
+    let (store, clock) = (Store::new(), ShiftedClock::new("CLOCK_REALTIME"));
+    let dev = Dev::start_with(2, 1, |config| config.binary = clock.binary()).await;
+    let (first, second) = (dev.wallet(1, 100).await, dev.wallet(1, 100).await);
+    let payee = dev.wallet(1, 0).await;
+    fs::write(store.path("jan.csv"), format!("to,amount\n{payee},10\n")).unwrap();
+    let pay = format!("transfer --csv {} --key jan", store.path("jan.csv").display());
+    store.attach(&dev).await;
+    clock.shift(dev.pid_of(Node { shard: 0, seat: 0 }).unwrap(), 60_000_000_000);
+    sleep(Duration::from_secs(1)).await;
+    dev.run(&format!("{pay} --from {first}")).await.says(0, "paid now");
+    let at = format!("--at {}", moment().await);
+    until(async || store.fetch(&at).await.code, |it| *it == Some(0)).await;
+    drop(dev);
+
+    let restored = store.restore(2, &at).await;
+    restored.run(&format!("{pay} --from {second}")).await;
+    restored.run(&format!("{pay}uary --from {first}")).await;
+    assert_eq!(restored.finals([first, payee]).await, [90, 10], "it was paid twice");
+    restored.run(&format!("{pay} --from {first}")).await.says(0, "paid earlier: 1 row");
+}
+
+/// The store has the debit, and neither the closing that came before it nor the return.
+#[tokio::test]
+async fn a_returned_payment_is_not_completed_because_its_payees_shard_lags() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let (payer, payee) = (dev.wallet(1, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    let mend = block(&store.folder_of(0));
+    dev.run(&format!("wallet close {payee}")).await.says(0, "");
+    let told = pay_and_lose_the_end(&store, dev, (payer, payee)).await;
+    assert_eq!(told.status, Status::Refunded(Reason::PayeeClosed));
+    mend();
+
+    let dev = store.start(2, "").await;
+    let recovered = dev.run(&format!("recover {}", store.words())).await;
+    dev.run("set --reset recovering").await.says(0, "");
+    assert_eq!(status_of(&dev, &told.transfer).await, None);
+    assert_eq!(dev.finals([payer, payee]).await, [100, 0]);
+    recovered.says(3, "the store lacks its end");
+}
+
+/// The closing is later than the end of a busy shard's log, so a recovery leaves it out.
+#[tokio::test]
+async fn escrow_is_not_completed_if_its_payee_has_closed_at_the_last_moment() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let (payer, payee) = (dev.wallet(1, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    dev.part_first_two_shards().await;
+    let (told, _) = dev.pay(payer, payee, 7, Tier::Fast).await;
+    let busy_until_ms = now_ms() + 2_500;
+    until(async || (dev.wallet(1, 1).await, now_ms()), |it| it.1 > busy_until_ms).await;
+    let mend = block(&store.folder_of(1));
+    dev.run(&format!("wallet close {payee}")).await.says(0, "");
+    tokio::join!(dev.terminate(Node { shard: 0, seat: 0 }), dev.kill(Node { shard: 1, seat: 0 }));
+    drop(dev);
+    mend();
+
+    let dev = store.restore(2, "").await;
+    let ended =
+        until(async || status_of(&dev, &told.transfer).await, |it| *it != Some(Status::Debited));
+    assert_eq!(ended.await, Some(Status::Refunded(Reason::PayeeClosed)));
 }

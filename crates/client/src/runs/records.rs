@@ -2,21 +2,24 @@
 
 use std::collections::{HashMap, HashSet};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use tollgate_ledger::{
-    RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, Transfer, TransferId, VERSION_19,
-    WalletId, with_encoding,
+    RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, Tier, Transfer, TransferId,
+    VERSION_19, WalletId, with_encoding,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
 
 use super::{
     keys,
     requests::{Requests, invalid, refused, without_effect},
+    run_of,
 };
 use crate::{Client, Error};
 
 /// So many take 4 MiB of a leader's budget.
 const PAGES_AT_ONCE: usize = 128;
+const LOOKUPS_AT_ONCE: usize = 256;
 /// A paid attempt that is further beyond the recorded one is recovered as a row of its own.
 const ATTEMPTS_UNRECORDED_MAX: u32 = 8;
 
@@ -179,6 +182,23 @@ fn pages(rows: &[RunRow]) -> Vec<(usize, Vec<RunRow>)> {
 }
 
 impl Client {
+    /// The run of each of these holds that one has made, unless the hold is unknown or forgotten.
+    pub async fn runs_of_holds(
+        &self,
+        holds: HashSet<TransferId>,
+    ) -> Result<HashMap<TransferId, RunId>, Error> {
+        let look_up =
+            async |hold: TransferId| match self.lookup(hold.clone(), None, Tier::Instant).await {
+                Ok(found) => Ok(run_of(&found.transfer).map(|run| (hold, run))),
+                Err(it) if matches!(it.refusal(), Some(Refusal::NotFound | Refusal::Expired)) => {
+                    Ok(None)
+                }
+                Err(error) => Err(error),
+            };
+        let found = stream::iter(holds).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE);
+        Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
     /// Writes a run's `records`, in their order, into a cluster whose backup may lack them.
     ///
     /// It is refused as `Conflict` if the run has gone another way, and as `Expired` if its name has expired.

@@ -65,11 +65,6 @@ impl Moment {
     pub fn positions(&self) -> Vec<tollgate_consensus::Position> {
         self.places.iter().map(Place::position).collect()
     }
-
-    /// By shard, the time of the last payment to it whose payee's opening the store surely has, if there was one.
-    pub fn openings_ms(&self) -> Vec<u64> {
-        self.places.iter().map(|it| it.stored_ms.saturating_sub(UNDER_WAY_MS)).collect()
-    }
 }
 
 impl Source {

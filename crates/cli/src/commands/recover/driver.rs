@@ -14,8 +14,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use tollgate_client::Client;
 use tollgate_ledger::{
-    Fit, PartId, Reason, Receipt, Recovered, ShardId, ShardMap, Step, Transfer, TransferId,
-    WalletId,
+    Fit, PartId, Reason, Receipt, Recovered, ShardId, Step, Transfer, TransferId, WalletId,
 };
 use tollgate_wire::{RECOVERY_WORK_MAX, Recovery, Reply, Request};
 
@@ -55,10 +54,11 @@ pub struct Driver<'a> {
     pub whole: HashSet<ShardId>,
     /// Those whose gaps a later run may fill, so that nothing [final](Item::is_final) is applied there.
     pub awaiting_events: HashSet<ShardId>,
-    /// By shard of the lost cluster: the events may lack the opening of a wallet that was paid after this time.
-    pub openings_ms: Vec<u64>,
-    /// The wallets that may have been opened so.
-    unheard_of: HashSet<WalletId>,
+    /// Whether a debit is refused if no event tells its end. The payee's shard may have lost an opening, a closing
+    /// or a bound, and then the end of the recovery would end it otherwise than the lost cluster did.
+    pub refuses_endless: bool,
+    /// The wallets that were closed too late for the plan.
+    pub closed_in_edge: HashSet<WalletId>,
     report: Report,
 }
 
@@ -77,8 +77,8 @@ impl<'a> Driver<'a> {
             closing: HashSet::new(),
             whole: HashSet::new(),
             awaiting_events: HashSet::new(),
-            openings_ms: Vec::new(),
-            unheard_of: HashSet::new(),
+            refuses_endless: false,
+            closed_in_edge: HashSet::new(),
             report: Report::default(),
         })
     }
@@ -99,11 +99,6 @@ impl<'a> Driver<'a> {
             self.count(&item, fit);
         }
         self.send(bounds).await?.into_iter().for_each(|(item, fit)| self.count(&item, fit));
-        let payees = HashSet::<_>::from_iter(transfers.iter().flat_map(|it| self.late_payees(it)));
-        let payees = Vec::from_iter(payees);
-        let balances = self.client.balances(payees.clone()).await?;
-        let unopened = payees.into_iter().zip(balances).filter(|(_, it)| it.is_none());
-        self.unheard_of.extend(unopened.map(|(wallet, _)| wallet));
         let transfers = Vec::from_iter(transfers.into_iter().map(|it| self.note_ends(it)));
         // The backup's escrow goes first, so that what comes back is ahead of any new doubt.
         self.await_escrow().await?;
@@ -128,7 +123,7 @@ impl<'a> Driver<'a> {
 
     /// Notes how an outcome's parts have ended. If a payee would send its money back, it is only checked.
     fn note_ends(&mut self, mut item: Item) -> Item {
-        item.is_new &= !self.pays_unpayable(&item) && self.unheard_payee(&item).is_none();
+        item.is_new &= !self.pays_unpayable(&item) && !self.is_endless(&item);
         let is_payable = |(part, end): &(&Transfer, Option<Reason>)| {
             end.is_some() || part.payee().is_some_and(|it| !self.unpayable.contains(&it))
         };
@@ -139,20 +134,8 @@ impl<'a> Driver<'a> {
         item
     }
 
-    /// The payees of an outcome's parts that have no known end, and are later than the events of the payee's shard.
-    fn late_payees(&self, item: &Item) -> impl Iterator<Item = WalletId> {
-        let is_late = |&payee: &WalletId| {
-            let shard = |count| ShardMap::first(count).shard_of(payee);
-            let count = self.openings_ms.len() as u16;
-            count > 0 && item.at_ms > self.openings_ms[usize::from(shard(count))]
-        };
-        let endless = item.parts().filter(|(_, step)| matches!(step, Step::Debited(_)));
-        endless.filter_map(|(part, _)| part.payee()).filter(is_late)
-    }
-
-    /// A payee for whose sake the end of the recovery would refund what the lost cluster may have completed.
-    fn unheard_payee(&self, item: &Item) -> Option<WalletId> {
-        self.late_payees(item).find(|it| self.unheard_of.contains(it))
+    fn is_endless(&self, item: &Item) -> bool {
+        self.refuses_endless && item.parts().any(|(_, step)| matches!(step, Step::Debited(_)))
     }
 
     fn is_past_gap(&self, item: &Item) -> bool {
@@ -160,7 +143,8 @@ impl<'a> Driver<'a> {
     }
 
     /// A shard records no event when it sends money back. But a channel keeps its order, so a payment that is
-    /// ahead of a credited one had arrived, and if whole events lack its credit, it had been returned.
+    /// ahead of a credited one had arrived, and if whole events lack its credit, it had been returned. The same
+    /// holds for one whose payee has closed.
     async fn note_returns(&mut self) -> Result<()> {
         let is_credited = |it: &Receipt| {
             it.returned.is_none() && self.ends.get(&it.transfer.part_id()) == Some(&None)
@@ -173,13 +157,19 @@ impl<'a> Driver<'a> {
             .flat_map(|it| &it.escrow)
             .filter(|it| it.iter().any(Receipt::is_in_doubt))
         {
-            let ahead = &channel[..channel.iter().rposition(is_credited).unwrap_or(0)];
-            let payments = ahead.iter().filter(|it| self.lacks_end(it)).map(|it| &it.transfer);
+            let (ahead, rest) =
+                channel.split_at(channel.iter().rposition(is_credited).unwrap_or(0));
+            let is_closed = |it: &&Receipt| {
+                it.beneficiary().is_some_and(|it| self.closed_in_edge.contains(&it))
+            };
+            let arrived = ahead.iter().chain(rest.iter().filter(is_closed));
+            let payments = arrived.filter(|it| self.lacks_end(it)).map(|it| &it.transfer);
             let paid = payments.filter_map(|it| Some((it.clone(), it.payee()?)));
             returned.extend(paid.filter(|(it, payee)| is_whole(it.id.wallet) && is_whole(*payee)));
         }
         for (payment, payee) in returned {
             let reason = match self.client.balance(payee).await? {
+                _ if self.closed_in_edge.contains(&payee) => Reason::PayeeClosed,
                 Some(it) if it.closed || self.closing.contains(&payee) => Reason::PayeeClosed,
                 Some(it) if it.asset != payment.asset() => Reason::AssetMismatch,
                 Some(it) if it.bounds_version > 0 => Reason::PayeeLimit,
@@ -241,12 +231,12 @@ impl<'a> Driver<'a> {
             Fit::Refused(_) if item.is_new && self.is_past_gap(item) => {
                 "the files lack events of its shard; give those too, or pass --past-gaps".into()
             }
-            Fit::Refused(why) => self.unheard_payee(item).map_or(why, |payee| {
-                format!(
-                    "the store lacks its end, and may lack its payee's opening; if wallet {payee} existed, \
-                     open it and run this again, or else pass --past-gaps"
-                )
-            }),
+            Fit::Refused(_) if self.is_endless(item) => {
+                "the store lacks its end, and may lack its payee's opening or closing; give saved events \
+                 too, or open or close the payee as it was and pass --past-gaps"
+                    .into()
+            }
+            Fit::Refused(why) => why,
         };
         let parties = item.parts().flat_map(|(it, _)| it.payees().chain([it.id.wallet]));
         self.unsettled.extend(parties.chain([item.wallet]));

@@ -42,7 +42,8 @@ pub struct Args {
     /// `tollgate watch --json`
     #[arg(required = true)]
     events: Vec<PathBuf>,
-    /// Go on although the files are filtered or have gaps: what they lack is lost, or already recovered
+    /// Go on although the files are filtered or have gaps, or a store lacks the end of a payment: what they
+    /// lack is lost, or already recovered
     #[arg(long)]
     past_gaps: bool,
     /// Take the likeliest reading where an earlier release's export has two
@@ -78,6 +79,7 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
         super::upgrade::require_newest(&client, &remote.options()?).await?;
     }
     let mut driver = Driver::begin(&client).await?;
+    driver.refuses_endless = url.is_some() && !past_gaps;
     let edge = match url {
         Some(url) => {
             let through = Vec::from_iter(driver.restored_through());
@@ -105,9 +107,7 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     driver.awaiting_events =
         gaps.iter().filter(|_| !past_gaps).map(|it| it.0 % client.shard_count()).collect();
     edge.remove_from(&mut events);
-    if !past_gaps {
-        driver.openings_ms = edge.openings_ms;
-    }
+    driver.closed_in_edge.extend(edge.closed);
     let mut plan = Plan::new(&events, &shared)?;
     // A payment that came back shows that its payee was closed by then, which may be after a chosen moment.
     let origin = tollgate_backup::StoreMoment::of(&client.cluster());
@@ -118,7 +118,7 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     drop(events);
     plan.look_up_refunded(&client).await?;
     let mut refused_runs = runs::send(&client, runs).await?;
-    let paid = runs::paid_rows(&client, &plan).await?;
+    let paid = runs::paid_rows(&client, &plan, edge.unrecorded).await?;
     refused_runs
         .extend(runs::complete(&client, paid, &refused_runs, &driver.awaiting_events).await?);
     let Report { recovered, present, mut refused, in_doubt, in_doubt_count } =

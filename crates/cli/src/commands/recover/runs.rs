@@ -6,11 +6,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::{Client, Error, runs::run_of};
-use tollgate_ledger::{
-    Fact, RunEntry, RunId, RunRecord, ShardId, Step, Tier, Transfer, TransferId,
-};
+use tollgate_ledger::{Fact, RunEntry, RunId, RunRecord, ShardId, Step, Transfer};
 use tollgate_wire::Refusal;
 
 use super::{
@@ -18,8 +15,6 @@ use super::{
     plan::Plan,
 };
 use crate::output::{counted, warn};
-
-const LOOKUPS_AT_ONCE: usize = 256;
 
 /// The whole records that are later than the backup, in the order of their events.
 pub fn gather(events: &Events, restored_through: &[u64]) -> BTreeMap<RunId, Vec<RunRecord>> {
@@ -52,8 +47,12 @@ pub async fn send(client: &Client, runs: BTreeMap<RunId, Vec<RunRecord>>) -> Res
     Ok(refused)
 }
 
-/// By run, the payments that the plan takes from its holds.
-pub async fn paid_rows(client: &Client, plan: &Plan) -> Result<BTreeMap<RunId, Vec<Transfer>>> {
+/// By run, the payments that the plan takes from its holds, after those that the backup has `paid`.
+pub async fn paid_rows(
+    client: &Client,
+    plan: &Plan,
+    mut paid: BTreeMap<RunId, Vec<Transfer>>,
+) -> Result<BTreeMap<RunId, Vec<Transfer>>> {
     let parts = || plan.transfers.iter().flat_map(|it| it.parts().map(|part| (it.is_new, part)));
     let holds = parts().map(|(_, (it, _))| it).filter(|it| it.is_hold());
     let mut runs = HashMap::<_, _>::from_iter(holds.map(|it| (it.id.clone(), run_of(it))));
@@ -64,20 +63,10 @@ pub async fn paid_rows(client: &Client, plan: &Plan) -> Result<BTreeMap<RunId, V
         paid.filter_map(|(_, (part, _))| Some((part.captured_hold()?, part)))
     };
     let older = captures().map(|(hold, _)| hold).filter(|it| !runs.contains_key(it));
-    let look_up =
-        async |hold: TransferId| match client.lookup(hold.clone(), None, Tier::Instant).await {
-            Ok(found) => Ok((hold, run_of(&found.transfer))),
-            Err(it) if matches!(it.refusal(), Some(Refusal::NotFound | Refusal::Expired)) => {
-                Ok((hold, None))
-            }
-            Err(error) => Err(error),
-        };
-    let found =
-        stream::iter(HashSet::<_>::from_iter(older)).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE);
-    runs.extend(found.try_collect::<Vec<_>>().await?);
-    let mut paid = BTreeMap::<_, Vec<_>>::new();
+    let found = client.runs_of_holds(older.collect()).await?;
+    runs.extend(found.into_iter().map(|(hold, run)| (hold, Some(run))));
     for (hold, part) in captures() {
-        if let Some(run) = &runs[&hold] {
+        if let Some(Some(run)) = runs.get(&hold) {
             paid.entry(run.clone()).or_default().push(part.clone());
         }
     }

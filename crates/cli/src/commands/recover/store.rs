@@ -3,13 +3,16 @@
 //! Each shard's log in the store ends at another time. So in its last second, the *edge*, a payment can lack its
 //! end, its payee's opening or its funding. Only runs, and the ends of earlier transfers, are taken from there.
 
-use std::{collections::HashSet, path::PathBuf};
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::{Later, Scratch, Sought, StoreMoment, later_events};
 use tollgate_client::Client;
 use tollgate_gateway::api::{Committed, Place};
-use tollgate_ledger::{Fact, ShardId, TokenNames, TransferId};
+use tollgate_ledger::{Fact, RunId, ShardId, TokenNames, Transfer, TransferId, WalletId};
 use tollgate_store::Url;
 
 use super::{
@@ -22,8 +25,10 @@ use crate::store_flags::{SourceFlags, as_url};
 pub struct Edge {
     /// The shard and number of each of its events that is to be left out.
     late: Vec<(ShardId, u64)>,
-    /// By shard: the store may lack the opening of a wallet that was paid after this time.
-    pub openings_ms: Vec<u64>,
+    /// The wallets that it closes. They stay open, but escrow that they had not been credited goes back.
+    pub closed: Vec<WalletId>,
+    /// By run, the rows that the restored cluster has paid, and has no record of.
+    pub unrecorded: BTreeMap<RunId, Vec<Transfer>>,
 }
 
 /// Tells the store among the command's arguments, if there is one, from the files.
@@ -64,7 +69,7 @@ pub async fn read(
 }
 
 fn add(
-    Later { events: later, whole_ms, openings_ms }: Later,
+    Later { events: later, whole_ms, unrecorded }: Later,
     restored_through: &[u64],
     events: &mut Events,
 ) -> Result<Edge> {
@@ -74,7 +79,7 @@ fn add(
     let earlier = later.iter().filter(|it| !is_late(it.0, it.1, it.2.at_ms)).map(|it| &it.2.fact);
     let begun = earlier.chain(events.all.values().map(|it| &it.1)).filter_map(moved);
     let (begun, mut edge) =
-        (HashSet::<_>::from_iter(begun.cloned()), Edge { late: Vec::new(), openings_ms });
+        (HashSet::<_>::from_iter(begun.cloned()), Edge { unrecorded, ..Edge::default() });
     for (shard, number, event) in later {
         if is_late(shard, number, event.at_ms)
             && !events.all.contains_key(&(shard, number))
@@ -82,6 +87,9 @@ fn add(
             && moved(&event.fact).is_none_or(|id| !begun.contains(id))
         {
             edge.late.push((shard, number));
+            if let Fact::Closed(wallet) = event.fact {
+                edge.closed.push(wallet);
+            }
         }
         // As a stream would tell it, so that files can tell of it too.
         let place = Place::new(shard, number, &event, &TokenNames::default());
@@ -132,7 +140,7 @@ mod tests {
             };
             (0, number, Event { at_ms, fact, by: Default::default() })
         });
-        let later = Later { events: numbered.collect(), whole_ms: 15, openings_ms: Vec::new() };
+        let later = Later { events: numbered.collect(), whole_ms: 15, unrecorded: BTreeMap::new() };
         let mut events = Events::read(&[], ShardMap::first(2), vec![0, 0]).unwrap();
         let edge = add(later, &[0, 0], &mut events).unwrap();
         assert_eq!(events.gaps(&[0, 0]), []);
