@@ -183,7 +183,7 @@ def groups_bounds_and_replaced_holds_race_through_cuts(it: Caller) -> None:
     trade_through(it, [cut_off_leader, part_shards, wipe_leader, cut_off_leader]).check()
 
 
-@alone(f"{ROWS} F39", shards=1, machines=3, is_shared=True)
+@alone(f"{ROWS} F39", shards=1, machines=3)
 def groups_bounds_and_replaced_holds_race_through_doublings(it: Caller) -> None:
     troubles = [lambda it: double(it, 2), lose_leader, lambda it: double_while_machines_die(it, 4), kill_everything]
     trade_through(it, troubles).check()

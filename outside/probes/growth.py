@@ -64,12 +64,12 @@ def grow(it: Caller, shard_counts: list[int]) -> None:
     expect(it.insist("GET", f"/v1/wallets/{payer}"), final=80, held=0)
 
 
-@alone(f"{ROWS} F39 D136", shards=5, replicas=5, machines=5, is_shared=True, settings=STEADY, is_slow=True)
+@alone(f"{ROWS} F39 D136", shards=5, replicas=5, machines=5, settings=STEADY, is_slow=True)
 def five_shards_on_five_machines_grow_to_twenty_on_ten(it: Caller) -> None:
     grow(it, [10, 20])
 
 
-@alone("D137", shards=2, machines=3, is_shared=True)
+@alone("D137", shards=2, machines=3)
 def a_doubling_is_refused_without_a_machine_and_happens_once(it: Caller) -> None:
     it.cluster.processes[2].kill()
     assert it.run("reshard") == 3 and len(it.status()["shards"]) == 2
@@ -79,7 +79,7 @@ def a_doubling_is_refused_without_a_machine_and_happens_once(it: Caller) -> None
     assert len(it.status()["shards"]) == 4
 
 
-@alone("D137", shards=2, machines=3, is_shared=False)
-def a_doubling_is_refused_without_shared_servers(it: Caller) -> None:
+@alone("D137", shards=2, is_shared=False)
+def a_doubling_is_refused_for_replicas_that_run_without_up(it: Caller) -> None:
     assert it.run("reshard") == 3 and len(it.status()["shards"]) == 2
     assert not any(PAUSE_BEGINS in log.read_text() for log in it.cluster.folder.glob("**/*.log"))

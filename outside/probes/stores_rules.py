@@ -103,8 +103,12 @@ def refunds(record: dict) -> list[dict]:
 def refunds_fit_their_payments(record: dict) -> None:
     """A refund is paid just if it fits, however old its payment and the earlier refunds are."""
     left = {payment["id"]: payment["request"]["amount"] for payment in record["payments"]}
-    for refund in refunds(record):
-        sale, amount, outcome = refund["request"]["refund_of"], refund["request"]["amount"], refund["outcome"]
+    for refund in (each for each in record["payments"] if "refund_of" in each["request"]):
+        sale, amount = refund["request"]["refund_of"], refund["request"]["amount"]
+        # One that a restore has lost counted when the later ones were decided.
+        outcome = refund.get("answer", refund["outcome"]) if "code" in refund["outcome"] else refund["outcome"]
+        if "code" in outcome:
+            continue
         due = ("completed", None) if amount <= left[sale] else ("rejected", "exceeds_payment")
         assert (outcome["status"], outcome["reason"]) == due, (refund, left[sale])
         left[sale] -= amount * (outcome["status"] == "completed")
