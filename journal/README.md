@@ -680,3 +680,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [511](bugs/bug-511-gap-in-the-store-at-a-doubling.md) | A doubling left a gap in a slow store's log |
 | [514](bugs/bug-514-plain-copy-of-the-log-alone.md) | A plain copy of the log alone was not noticed |
 | [517](bugs/bug-517-rows-without-their-run.md) | A restore had a payroll's rows without their run |
+| [518](bugs/bug-518-capture-behind-its-hold-in-a-batch.md) | A capture was rejected although its hold was earlier in its batch |

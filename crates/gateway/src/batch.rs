@@ -107,9 +107,14 @@ async fn send(
     let last_rows: HashMap<_, _> = valid().map(|(index, it)| (it.id.wallet, index)).collect();
     let refunded: HashSet<_> =
         valid().filter_map(|(_, it)| Some(it.refund_of()?.transfer.clone())).collect();
+    let drawn: HashSet<_> = valid().filter_map(|(_, it)| it.drawn_hold()).collect();
     let funded_by = |row: &Row| {
+        let transfer = &row.submission.transfer;
+        // A hold funds its own payer's captures.
+        let holder =
+            (transfer.is_hold() && drawn.contains(&transfer.id)).then_some(transfer.id.wallet);
         let pays_later = |payee: &WalletId| last_rows.get(payee) > Some(&row.index);
-        Vec::from_iter(row.submission.transfer.payees().filter(pays_later))
+        Vec::from_iter(transfer.payees().chain(holder).filter(pays_later))
     };
     // Gives a future of the answer if another row waits for it.
     let mut start = |row: Row, step: Step, stages: &mut [Stage], now: Instant| {

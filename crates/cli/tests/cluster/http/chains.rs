@@ -1,8 +1,10 @@
 //! Batches whose rows pay each other's payers, and name nothing.
 
 use serde_json::{Value, json};
+use tollgate_client::new_key;
 use tollgate_ledger::WalletId;
 use tollgate_local::Action;
+use uuid::Builder;
 
 use super::{Http, funding::send_batch};
 use crate::harness::{Dev, until};
@@ -88,4 +90,22 @@ async fn a_capture_that_overtakes_its_hold_waits_although_an_earlier_row_pays_it
     assert_eq!(send_batch(&http, &rows).await, ["completed", "funds_pending"]);
     dev.run(&format!("hold authorize --from {bob} --amount 50 --key cart")).await.says(0, "");
     assert_eq!(decide(&http, &rows).await, ["completed", "completed"]);
+}
+
+/// Bug 518. A key that is dated too far ahead is one of the refusals that no leader remembers.
+#[tokio::test]
+async fn a_capture_keeps_its_key_while_its_hold_in_the_same_batch_is_undecided() {
+    let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(24.0)).await;
+    let (http, bob, shop) = (Http::new(&dev), dev.wallet(0, 50).await, dev.wallet(0, 0).await);
+    let batch = |hold: String| {
+        let mut capture = row(&new_key().to_string(), bob, shop, 20);
+        capture["hold"] = json!(format!("{bob}:{hold}"));
+        [json!({"kind": "hold", "key": hold, "from": bob, "amount": 20}), capture]
+    };
+    let rows =
+        batch(Builder::from_unix_timestamp_millis(1 << 47, &[0; 10]).into_uuid().to_string());
+    let is_through = |words: &Vec<String>| words.iter().all(|word| word != "unavailable");
+    let words = until(async || send_batch(&http, &rows).await, is_through).await;
+    assert_eq!(words, ["invalid_key", "funds_pending"]);
+    assert_eq!(decide(&http, &batch(new_key().to_string())).await, ["completed", "completed"]);
 }
