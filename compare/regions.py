@@ -27,7 +27,8 @@ SETUP_S, CHANGE_AT_S = 6, 2
 
 def summary(report: Result) -> str:
     """Each class's median and p99 in ms, and all that went wrong."""
-    classes = scored_classes(report).items()
+    funded = {f"instant {name}": it for name, it in report["instant_funded"].items()}
+    classes = (funded | scored_classes(report)).items()
     cells = ", ".join(f"{name} {it['p50_ms']:.1f}/{it['p99_ms']:.1f}" for name, it in classes)
     mishaps = {name: report[name] for name in ("downgrades", "refusals", "violations")}
     mishaps |= {"reverts": report["reverts"]["count"], "timed out": report["outcomes"]["timed_out"]}

@@ -141,6 +141,7 @@ fn describe(
         (None, MixName::Market) => "market",
     };
     let (apart, dependents_apart) = (args.apart.clone(), mix != "brief");
+    let homes = cluster.settings.homes.clone();
     Description {
         cluster: cluster.id.clone(),
         shards: cluster.shard_count(),
@@ -153,7 +154,7 @@ fn describe(
         .into(),
         mix: mix.into(),
         replay_hash: None,
-        scoring: Scoring { network: args.network, warmup_us, apart, dependents_apart },
+        scoring: Scoring { network: args.network, warmup_us, apart, dependents_apart, homes },
         duration_us: duration.as_micros() as u64,
         burst_us: None,
         start_at: args.spread.start_at,

@@ -41,6 +41,8 @@ pub struct BenchReport<'a> {
     /// The transfers that touched none of the shards in `apart`.
     pub unaffected: Option<Tiers>,
     pub apart: &'a [ShardId],
+    /// With homes, the instant tier by where its money was.
+    pub instant_funded: Option<Funded>,
     pub reads: Figures,
     pub declines: Figures,
     pub holds: Figures,
@@ -120,6 +122,13 @@ impl From<&[Score; 3]> for Tiers {
         let [instant, fast, safe] = scores.each_ref().map(Figures::from);
         Self { instant, fast, safe }
     }
+}
+
+#[derive(Serialize)]
+pub struct Funded {
+    pub at_home: Figures,
+    /// The onward spends of money that had only just left another region.
+    pub from_afar: Figures,
 }
 
 /// The spends of money that was not final yet, at the tiers that must wait until it is.
@@ -258,6 +267,10 @@ impl<'a> BenchReport<'a> {
             cross_shard: (&tally.cross_shard).into(),
             unaffected: (!scoring.apart.is_empty()).then(|| (&tally.unaffected).into()),
             apart: &scoring.apart,
+            instant_funded: (!scoring.homes.is_empty()).then(|| Funded {
+                at_home: (&tally.funded_at_home).into(),
+                from_afar: (&tally.funded_from_afar).into(),
+            }),
             reads: (&tally.reads).into(),
             declines: (&tally.declines).into(),
             holds: (&tally.holds).into(),

@@ -45,6 +45,10 @@ impl BenchReport<'_> {
         apart.try_for_each(|(name, row)| figures(f, name, row))?;
         tiers(f, "cross-shard ", &self.cross_shard)?;
         self.unaffected.iter().try_for_each(|unaffected| tiers(f, "unaffected ", unaffected))?;
+        if let Some(funded) = &self.instant_funded {
+            figures(f, "instant at home", &funded.at_home)?;
+            figures(f, "instant from afar", &funded.from_afar)?;
+        }
         if self.onward.figures.count > 0 {
             figures(f, "onward spends", &self.onward.figures)?;
             writeln!(f, "{:44}{}", "their chains, end to end", self.onward.chain)?;

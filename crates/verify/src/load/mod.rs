@@ -121,6 +121,8 @@ pub struct Chain {
     pub begun_us: u64,
     /// How many came before this one.
     pub hop: u8,
+    /// The payer of the one before, unless this is the first.
+    pub funder: Option<WalletId>,
 }
 
 /// What one lane sends.

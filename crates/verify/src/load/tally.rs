@@ -12,6 +12,7 @@ use std::{collections::BTreeMap, ops::AddAssign};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tollgate_ledger::{ShardId, ShardMap, Tier};
+use tollgate_wire::Homes;
 
 use super::{
     Latencies, Order, ReadOrder,
@@ -56,12 +57,22 @@ pub struct Scoring {
     pub apart: Vec<ShardId>,
     /// Whether fast and safe spends of money that is not final are scored apart from their tiers.
     pub dependents_apart: bool,
+    /// The cluster's home regions.
+    #[serde(default)]
+    pub homes: Homes,
 }
 
 impl Scoring {
     /// Whether an order must wait for its funding's commit and then for its own.
     pub fn needs_two_commits(&self, order: &Order) -> bool {
         self.dependents_apart && order.is_dependent && order.tier != Tier::Instant
+    }
+
+    /// Whether an order spends money that has only just left another region.
+    fn is_funded_from_afar(&self, order: &Order) -> bool {
+        let home = self.homes.of_wallet(order.transfer.id.wallet);
+        let funder = order.chain.and_then(|chain| chain.funder);
+        funder.is_some_and(|funder| self.homes.of_wallet(funder) != home)
     }
 
     /// The budget of an order that is answered as expected.
@@ -163,6 +174,12 @@ pub struct Tally {
     pub tiers: [Score; 3],
     pub cross_shard: [Score; 3],
     pub unaffected: [Score; 3],
+    /// With homes, the instant transfers whose money is in their payer's home, and those that spend what
+    /// has only just left another. These cannot be answered before it has crossed.
+    #[serde(default)]
+    pub funded_at_home: Score,
+    #[serde(default)]
+    pub funded_from_afar: Score,
     /// By the payer's shard.
     pub shards: Vec<Score>,
     /// By shard, the longest that it committed nothing while something waited for it alone.
@@ -360,7 +377,7 @@ impl Tally {
         scoring: &Scoring,
         order: &Order,
         since_us: u64,
-    ) -> [Option<&mut Score>; 5] {
+    ) -> [Option<&mut Score>; 6] {
         let (tier, map) = (order.tier as usize, ShardMap::first(self.shards.len() as u16));
         let source = map.shard_of(order.transfer.id.wallet);
         let destinations = order.transfer.payees().map(|payee| map.shard_of(payee));
@@ -372,7 +389,14 @@ impl Tally {
         if self.seconds.len() <= second {
             self.seconds.resize_with(second + 1, coarse_score);
         }
+        let by_funding = (order.tier == Tier::Instant && !scoring.homes.is_empty()).then(|| {
+            match scoring.is_funded_from_afar(order) {
+                true => &mut self.funded_from_afar,
+                false => &mut self.funded_at_home,
+            }
+        });
         [
+            by_funding,
             Some(&mut self.tiers[tier]),
             Some(&mut self.shards[usize::from(source)]),
             Some(&mut self.seconds[second]),
@@ -424,6 +448,8 @@ impl Tally {
         }
         self.timeline += &other.timeline;
         self.refusal_waits += &other.refusal_waits;
+        self.funded_at_home += &other.funded_at_home;
+        self.funded_from_afar += &other.funded_from_afar;
         self.onward += &other.onward;
         self.on_pending += other.on_pending;
         self.rejected_spends += other.rejected_spends;
@@ -547,8 +573,24 @@ mod tests {
     }
 
     #[test]
+    fn with_homes_an_instant_spend_of_money_from_another_is_also_scored_apart() {
+        let counts = |homes: Homes, funder: &str| {
+            let chain = Some(Chain { begun_us: 0, hop: 1, funder: funder.parse().ok() });
+            let (mut tally, scoring) = (Tally::new(2), Scoring { homes, ..Scoring::default() });
+            let spend = Order { chain, ..order(Tier::Instant) };
+            let failed = Failed { at_us: 1, call: 0, code: "timeout".into(), no_effect: false };
+            tally.score(&scoring, &spend, 1, &Ending::Failed(&failed));
+            let tally = Tally::new(2).merged(tally);
+            [&tally.tiers[0], &tally.funded_at_home, &tally.funded_from_afar].map(|it| it.count)
+        };
+        let in_two = ["nobody", "3", "4"].map(|funder| counts("a,b".parse().unwrap(), funder));
+        assert_eq!(in_two, [[1, 1, 0], [1, 1, 0], [1, 0, 1]]);
+        assert_eq!(counts(Homes::NONE, "4"), [1, 0, 0]);
+    }
+
+    #[test]
     fn a_rejected_spend_of_pending_money_is_a_violation_even_in_an_outage() {
-        let chain = Some(Chain { begun_us: 0, hop: 1 });
+        let chain = Some(Chain { begun_us: 0, hop: 1, funder: None });
         let spend = Order { chain, is_dependent: true, ..order(Tier::Fast) };
         for other_wait_us in [1_000, 500_000] {
             let other = decided(&order(Tier::Safe), other_wait_us, &Stage::Completed.into(), true);
@@ -581,6 +623,9 @@ mod tests {
         assert_eq!(scored(1, "overdraft", None), (0, 0));
         assert_eq!(scored(1, "conflict", None), (0, 0));
         assert_eq!(scored(1, "funded", None), (1, 0));
-        assert_eq!(scored(1, "overdraft", Some(Chain { begun_us: 0, hop: 1 })), (1, 0));
+        assert_eq!(
+            scored(1, "overdraft", Some(Chain { begun_us: 0, hop: 1, funder: None })),
+            (1, 0)
+        );
     }
 }

@@ -337,7 +337,7 @@ impl Workload {
                 (tier, self.amount(tier))
             }
         };
-        let chain = (kind == CHAIN).then_some(Chain { begun_us: due_us, hop: 0 });
+        let chain = (kind == CHAIN).then_some(Chain { begun_us: due_us, hop: 0, funder: None });
         let order = self.order(due_us, [payer, payee], amount, tier);
         if matches!(kind, CHAIN | HOT_PAYER | DECLINE) {
             return Order { chain, is_overdraft: kind == DECLINE, ..order };
@@ -419,7 +419,8 @@ impl Traffic for Workload {
 
     fn onward(&mut self, order: &Order, at_us: u64) -> Option<Order> {
         let chain = order.chain.filter(|chain| chain.hop < self.mix.onward_hops)?;
-        let (payer, chain) = (order.transfer.payee()?, Chain { hop: chain.hop + 1, ..chain });
+        let (payer, funder) = (order.transfer.payee()?, Some(order.transfer.id.wallet));
+        let chain = Chain { hop: chain.hop + 1, funder, ..chain };
         // The order of acknowledgments is not the seed's to decide, so it must not use its draws.
         std::mem::swap(&mut self.draws, &mut self.entropy);
         let payee = self.payee(payer, chain.hop < self.mix.onward_hops);
