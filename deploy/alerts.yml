@@ -92,6 +92,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.shard }} keeps changing its leader"}
 
+      - alert: TollgateLeaderAway
+        expr: max by (shard) (tollgate_leader_away) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} is led outside its home region"}
+
       - alert: TollgateTransfersReverted
         expr: sum(increase(tollgate_reverted_value_total[5m])) > 0
         labels: {severity: ticket}

@@ -95,6 +95,7 @@ tests:
       - {series: 'tollgate_escrow_age_seconds{shard="1",seat="0"}', values: 0x20 60+60x30}
       - {series: 'tollgate_store_lag_seconds{shard="1",seat="0"}', values: 1x10 30 1x9 60+60x30}
       - {series: 'tollgate_elections_won_total{shard="1",seat="0"}', values: 1x10 2x9 3+1x30}
+      - {series: 'tollgate_leader_away{shard="1",seat="0"}', values: 0x5 1x5 0x8 1x30}
       - {series: 'tollgate_reverted_value_total{shard="1",seat="0"}', values: 0x20 5+5x30}
       - {series: 'tollgate_downgraded_total{shard="1",seat="0",cap="amount"}', values: 0+600x50}
       - {series: 'tollgate_downgraded_total{shard="1",seat="0",cap="age"}', values: 0x20 0+600x30}
@@ -125,6 +126,7 @@ tests:
           - {value: 1, labels: '{alertname="TollgateGatewayDown"}'}
           - {value: 1, labels: '{alertname="TollgateReplicaLagging",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateElectionsFrequent",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateLeaderAway",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateTransfersReverted"}'}
           - {value: 1, labels: '{alertname="TollgateExposureCapped",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateSlow"}'}

@@ -57,6 +57,15 @@ def test_it_shows_the_cluster_and_its_dead_and_fetches_nothing_from_outside(dev,
     assert all(url.startswith(dev.url) for url in fetched)
 
 
+def test_it_marks_a_shard_that_is_led_away_from_home(page):
+    with dev_cluster("--homes=east,west,north") as dev:
+        page.goto(dev.url)
+        expect(page.locator("#shard tr", has_text="Home")).to_have_text("Homeeast")
+        dev.fault("lose-home", 0)
+        expect(page.locator(".tile").first).to_contain_text("away")
+        expect(page.locator("#shard")).to_contain_text("east, but led elsewhere")
+
+
 def test_a_payment_can_be_sent_and_followed_to_its_wallet(dev, page):
     amount = 2**53 + 1
     alice, bob = dev.wallet(0, amount), dev.wallet(1)

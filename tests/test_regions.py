@@ -1,7 +1,9 @@
 """Homes, as a user tries them with `tollgate dev`."""
 
+import re
 import time
 
+import httpx
 import pytest
 from conftest import BINARY, PATIENCE_S, dev_cluster
 
@@ -26,6 +28,11 @@ def wait_until_at_home(ledger: Client) -> None:
     while any(it["away"] or it["leader"] is None for it in ledger.status()["shards"]):
         assert time.monotonic() < deadline
         time.sleep(0.2)
+
+
+def shards_led_away(url: str) -> set[int]:
+    metrics = httpx.get(f"{url}/metrics", timeout=PATIENCE_S).text
+    return {int(it) for it in re.findall(r'tollgate_leader_away{shard="(\d+)".* 1\n', metrics)}
 
 
 def test_a_wallet_is_numbered_for_its_home() -> None:
@@ -54,6 +61,7 @@ def test_payments_are_quick_at_home_and_outlive_its_loss() -> None:
         dev.fault("lose-home", alice % 6)
         assert quickest(ledger, alice, bob, "instant") >= RTT_S
         assert "west (away)" in dev.run(BINARY, "status")
+        assert alice % 6 in shards_led_away(dev.url)
 
         dev.fault("heal", alice % 6)
         dev.wait_until_whole()
@@ -61,3 +69,4 @@ def test_payments_are_quick_at_home_and_outlive_its_loss() -> None:
         assert quickest(ledger, alice, bob, "instant") < RTT_S / 2
         ledger.transfer(key=new_key(), payer=alice, payee=bob, amount=1, tier="safe")
         assert [ledger.wallet(it).final for it in (alice, bob)] == [67, 33]
+        assert alice % 6 not in shards_led_away(dev.url)

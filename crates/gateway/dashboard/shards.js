@@ -40,7 +40,7 @@ function drawTile(shard, { at_ms, caps }, rate) {
   tile.classList.toggle("reverting", at_ms - undoneAt.get(shard.shard) < MARK_MS);
   fill(tile,
     h("span.row", h("b", shard.shard), h("span", shard.replicas.map((each) => h(`i.seat.${state(each)}`)))),
-    trouble ? h("span.bad", trouble) : h("span.quiet", `${whole(Math.round(rate))} /s`),
+    trouble ? h("span.bad", trouble) : h("span.quiet", `${whole(Math.round(rate))} /s`, shard.away && h("span.warning", " away")),
     bar(shard.exposure, (shard.caps ?? caps).total));
 }
 
@@ -53,6 +53,7 @@ function detail(shard, caps) {
   ]);
   const peers = (list) => (list.length ? h("span.bad", list.length > 6 ? list.length : list.join(", ")) : "none");
   const figures = [
+    ...(shard.home ? [["Home", shard.away ? h("span.warning", `${shard.home}, but led elsewhere`) : shard.home]] : []),
     ["Exposure", `${whole(shard.exposure)} of ${whole(caps.total)}, ${whole(shard.held)} held`],
     ["Incoming", `${whole(shard.incoming)} of ${whole(caps.incoming)}`],
     ["Pending", whole(shard.pending)],

@@ -86,6 +86,11 @@ impl Cluster {
         home.is_some_and(|home| self.machine_of(node).is_some_and(|it| it.zone == home))
     }
 
+    /// Whether the cluster has homes, and this replica is outside its shard's.
+    pub fn is_away(&self, node: Node) -> bool {
+        !self.settings.homes.is_empty() && !self.is_at_home(node)
+    }
+
     /// The seats of `shard` that are [at home](Self::is_at_home).
     pub fn seats_at_home(&self, shard: ShardId) -> impl Iterator<Item = Seat> {
         (0..self.seat_count()).filter(move |&seat| self.is_at_home(Node { shard, seat }))

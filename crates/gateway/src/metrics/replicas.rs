@@ -152,6 +152,12 @@ impl Relay {
             let since_s = status.counters.leading_since_ms as f64 / 1e3;
             metric.encode_family(&labels(status.node))?.encode_gauge(&since_s)?;
         }
+        let mut metric =
+            gauge(out, "leader_away", "1 if it leads its shard outside its home region")?;
+        for status in self.survey.up() {
+            let is_away = status.leader.is_some() && self.cluster.is_away(status.node);
+            metric.encode_family(&labels(status.node))?.encode_gauge(&u32::from(is_away))?;
+        }
         self.encode_part(out, LEADER_GAUGES, |status| status.leader.as_ref())?;
         self.encode_part(out, STORE_GAUGES, |status| status.store.as_ref())
     }
