@@ -18,7 +18,7 @@ impl Plan {
         let (shape, homes) = (&mut plan.shape, Homes(REGIONS.map(String::from).into()));
         (shape.shards, shape.seats) = (dice.pick(&[3, 3, 6]), dice.pick(&[3, 5, 5]));
         (shape.latency, shape.sync_time) = (dice.scale(50..MS), dice.scale(50..2 * MS));
-        (shape.loss, shape.drift, shape.limits) = (0.0, 0, Default::default());
+        (shape.drift, shape.limits) = (0, Default::default());
         shape.loops_max = dice.pick(&[1, 2, 4]);
         shape.settings = Settings { homes, ..Settings::default() };
         plan.heals_bare_majority = false;
