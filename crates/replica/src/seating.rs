@@ -230,7 +230,7 @@ impl Seating {
         if best.is_none() && view.cluster.joiner_of(self.node).is_none() {
             self.probation_from = now;
         }
-        let (probation, seat) = best?;
+        let (probation, seat) = best.filter(|_| !planted::bug("leader-never-returns"))?;
         let probation = probation.max(PROBATION * 2u32.pow(self.returns));
         (now >= self.probation_from + probation).then_some(Move::Return(seat))
     }
@@ -262,6 +262,7 @@ impl View<'_> {
     fn preferred_seats(&self, shard: ShardId) -> Vec<Seat> {
         let mut seats = Vec::from_iter(self.cluster.seats_at_home(shard));
         match seats[..] {
+            _ if planted::bug("home-is-the-first-seat") => return vec![FIRST_SEAT],
             [] => return vec![FIRST_SEAT],
             [FIRST_SEAT, ..] => {}
             // The plan did not choose among these, so the shards of one home take them in turn.
@@ -274,7 +275,9 @@ impl View<'_> {
     }
 
     fn leaves_home(&self, from: Node, to: Node) -> bool {
-        self.cluster.is_at_home(from) && !self.cluster.is_at_home(to)
+        self.cluster.is_at_home(from)
+            && self.cluster.is_away(to)
+            && !planted::bug("refuge-in-any-region")
     }
 
     /// The strain beyond which a leader is an outlier.

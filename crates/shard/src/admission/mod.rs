@@ -174,7 +174,10 @@ impl Admission {
             Verdict::Blocked(Obstacle::Shortfall) if Trial::of(&transfer.id, after).is_some() => {
                 Ok(Decision::Refused(Refusal::FundsPending(None)))
             }
-            Verdict::Blocked(Obstacle::Shortfall) if mode.is_impatient && after.is_empty() => {
+            Verdict::Blocked(Obstacle::Shortfall)
+                if mode.is_impatient
+                    && (after.is_empty() || planted::bug("no-wait-ignores-after")) =>
+            {
                 Ok(Decision::Unfunded)
             }
             Verdict::Blocked(obstacle) => Decision::blocked(cx, peers, transfer, obstacle),

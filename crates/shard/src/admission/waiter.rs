@@ -203,7 +203,8 @@ impl Waiter {
         peers: &Peers,
     ) -> Course {
         let since = self.submission.sender.since;
-        let awaits_all = self.submission.handling.wait_for_funds;
+        let awaits_all =
+            self.submission.handling.wait_for_funds || planted::bug("no-wait-calls-the-roll");
         if awaits_all && (short || now >= since + wait) {
             self.roll_call.get_or_insert(roll.next_call);
         }
