@@ -37,19 +37,22 @@ class Network(Stage):
         super().__init__(parent)
         self.regions, self.hosts = regions, range(len(regions))
 
-    def on(self, host: int) -> list[str]:
-        """Each machine has an eighth of the cores. The client shares the rest with the network."""
+    def pinned(self, place: int) -> list[str]:
+        """Each host has an eighth of the cores, and the network, after them, has the rest."""
         cores = sorted(os.sched_getaffinity(0))
         each = len(cores) // 8
-        own = cores[host * each :][: None if host == self.hosts[-1] else each]
-        pinned = ["taskset", "-c", ",".join(words(own or cores))]
-        return [*pinned, "ip", "netns", "exec", namespace(host)]
+        own = cores[place * each :][: each if place in self.hosts else None]
+        return ["taskset", "-c", ",".join(words(own or cores))]
+
+    def on(self, host: int) -> list[str]:
+        return [*self.pinned(host), "ip", "netns", "exec", namespace(host)]
 
     def wire(self, round_trip_ms: float) -> None:
         program = self.dir / "lossy_network"
         run("rustc", "-O", "--edition=2024", "-o", program, HERE / "lossy_network.rs")
         flags = [f"tg{os.getpid()}-", self.regions, round(round_trip_ms * 500)]
-        command = words([*self.on(self.hosts[-1])[:3], program, *flags])
+        # A thread of the network that waited for a core would hold up packets for a tick or more.
+        command = words([*self.pinned(len(self.hosts)), "chrt", "--fifo", 10, program, *flags])
         carrier = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
