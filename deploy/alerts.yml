@@ -69,6 +69,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A disaster would lose the last {{ $value | humanizeDuration }} of shard {{ $labels.shard }}"}
 
+      - alert: TollgateStoreFailing
+        expr: max by (shard) (tollgate_store_failing) == 1 unless max by (shard) (tollgate_store_lag_seconds) > 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} cannot store its history or its books"}
+
       - alert: TollgateReplicaDown
         expr: tollgate_replica_up == 0 or tollgate_rejoining == 1
         for: 5m

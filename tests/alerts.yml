@@ -94,6 +94,9 @@ tests:
       - {series: 'tollgate_channels_halted{shard="1",seat="0"}', values: 0x20 1x30}
       - {series: 'tollgate_escrow_age_seconds{shard="1",seat="0"}', values: 0x20 60+60x30}
       - {series: 'tollgate_store_lag_seconds{shard="1",seat="0"}', values: 1x10 30 1x9 60+60x30}
+      - {series: 'tollgate_store_failing{shard="1",seat="0"}', values: 0x20 1x30}
+      - {series: 'tollgate_store_lag_seconds{shard="2",seat="0"}', values: 1x50}
+      - {series: 'tollgate_store_failing{shard="2",seat="0"}', values: 0x10 1 0x9 1x30}
       - {series: 'tollgate_elections_won_total{shard="1",seat="0"}', values: 1x10 2x9 3+1x30}
       - {series: 'tollgate_leader_away{shard="1",seat="0"}', values: 0x5 1x5 0x8 1x30}
       - {series: 'tollgate_reverted_value_total{shard="1",seat="0"}', values: 0x20 5+5x30}
@@ -122,6 +125,7 @@ tests:
           - {value: 1, labels: '{alertname="TollgateShardLeaderless",shard="0"}'}
           - {value: 1, labels: '{alertname="TollgateEscrowStuck",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateStoreLagging",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateStoreFailing",shard="2"}'}
           - {value: 1, labels: '{alertname="TollgateReplicaDown",shard="0"}'}
           - {value: 1, labels: '{alertname="TollgateGatewayDown"}'}
           - {value: 1, labels: '{alertname="TollgateReplicaLagging",shard="1"}'}

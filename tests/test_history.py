@@ -298,6 +298,29 @@ def test_a_store_that_hangs_delays_no_payment_and_nothing_is_forgotten_meanwhile
         shop.compare()
 
 
+def test_the_status_warns_if_only_the_history_cannot_be_written(tmp_path):
+    with dev_cluster(*SHAPE, f"--store=file://{tmp_path}") as dev:
+        shop = Shop(dev)
+        shop.open()
+        wait_until("the history has begun", lambda: any(tmp_path.glob("*/shard-0*/history/*.csv")))
+        [folder] = tmp_path.glob("*/shard-0*/history")
+        aside = folder.rename(tmp_path / "aside")
+        folder.write_text("a file is in the way")
+        order = shop.pay(10, to=SELLER, amount=100)["id"]
+
+        def warns() -> bool:
+            return any("writes to the store fail" in it for it in shop.get("status")["warnings"])
+
+        wait_until("the status warns", warns)
+        metrics = shop.http.get(f"{dev.url}/metrics").text
+        assert re.search(r'tollgate_store_failing{[^}]*shard="0".* 1', metrics)
+        folder.unlink()
+        aside.rename(folder)
+        wait_until("the warning has gone", lambda: not warns())
+        shop.await_forgetting()
+        assert shop.get(f"transfers/{order}")["status"] == "completed"
+
+
 def test_a_store_that_is_attached_late_serves_all_that_was_not_forgotten_before(tmp_path):
     with dev_cluster(*SHAPE) as dev:
         shop, began = Shop(dev), now_ms()
