@@ -245,12 +245,14 @@ impl Bucket {
         Ok(Vec::from_iter(names))
     }
 
-    /// The same for a folder that has no folders. It may have years of objects, so the deadline is for each.
-    pub async fn list_long(&self, folder: &str) -> Result<Vec<String>> {
+    /// The names in `folder` that sort behind `after`. It may have years of objects, so the deadline is for each.
+    pub async fn list_long(&self, folder: &str, after: &str) -> Result<Vec<String>> {
         let mut names = BTreeSet::new();
         for folder in self.full_names(folder) {
-            let mut objects =
-                self.call("list", &folder, async |it| Ok(self.store.list(Some(&it)))).await?;
+            let list = async |it: Path| {
+                Ok(self.store.list_with_offset(Some(&it), &it.clone().join(after)))
+            };
+            let mut objects = self.call("list", &folder, list).await?;
             while let Some(object) =
                 self.call("list", &folder, async |_| objects.try_next().await).await?
             {

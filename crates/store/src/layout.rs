@@ -227,6 +227,9 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// None has more.
+    pub const EVENTS_MAX: u64 = 1 << 24;
+
     pub fn path(self) -> String {
         let [after, last] =
             [self.after, self.last].map(|it| format!("{:012}-{:016x}", it.number, it.hash));
@@ -245,9 +248,12 @@ impl Segment {
             .filter(|it| it.after.number < it.last.number)
     }
 
-    /// All of a shard's, in the order of their last events.
-    pub async fn list(shard: &Bucket) -> Result<Vec<Self>> {
-        let names = shard.list_long("events").await?;
+    /// Those of a shard's that end after the `forgotten` events, and a few more, in the order of their last events.
+    pub async fn list(shard: &Bucket, forgotten: u64) -> Result<Vec<Self>> {
+        // Names sort by number only while those have twelve digits.
+        let first = if forgotten < 900_000_000_000 { forgotten } else { 0 };
+        let after = format!("{:012}", first.saturating_sub(Self::EVENTS_MAX));
+        let names = shard.list_long("events", &after).await?;
         let mut all = Vec::from_iter(names.iter().filter_map(|it| Self::parse(it)));
         all.sort_unstable();
         Ok(all)
@@ -289,5 +295,22 @@ mod tests {
                 "events/000000000000-0000000000000000-000000000003-0000000000000010",
             ]
         );
+    }
+
+    #[test]
+    fn a_list_of_segments_leaves_out_most_that_are_forgotten() {
+        let folder = tempfile::tempdir().unwrap();
+        let url: crate::Url = format!("file://{}", folder.path().display()).parse().unwrap();
+        url.create_folder().unwrap();
+        let bucket = Bucket::open(&url).unwrap();
+        let end = |nth| EventId { number: nth * Segment::EVENTS_MAX, hash: nth };
+        let all = Vec::from_iter((0..9).map(|nth| Segment { after: end(nth), last: end(nth + 1) }));
+        for segment in &all {
+            crate::block_on(bucket.put(&segment.path(), "x".into())).unwrap();
+        }
+        let list = |forgotten| crate::block_on(Segment::list(&bucket, forgotten)).unwrap();
+        assert_eq!(list(0), all);
+        assert_eq!(list(end(7).number), all[6..]);
+        assert_eq!(list(end(7).number + 1), all[7..]);
     }
 }

@@ -124,7 +124,7 @@ async fn read_events(
     wants_all: bool,
     archive: &mut DiskArchive,
 ) -> Result<u64> {
-    let all = Segment::list(&shard.bucket).await?;
+    let all = Segment::list(&shard.bucket, if wants_all { 0 } else { forgotten }).await?;
     let rooted = Segment::rooted(&all, forgotten);
     let (mut needed, mut end) = (Vec::new(), base.last_event);
     while end.number > forgotten {

@@ -25,6 +25,7 @@ const OBJECT_BYTES: usize = 8 << 20;
 /// The books are frozen only once the store lacks about one segment at most, since a frozen copy takes memory.
 const EVENTS_AHEAD_MAX: u64 = 200_000;
 const READ_EVENTS: u64 = 4_096;
+const _: () = assert!(OBJECT_BYTES as u64 + READ_EVENTS <= Segment::EVENTS_MAX);
 const PAUSE_MIN: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(8);
 
@@ -106,7 +107,8 @@ impl Task<'_> {
 
     /// The last event through which the store has this shard's own history, with none missing.
     async fn find_stored_event(&self) -> Result<EventId> {
-        let (all, (last, forgotten)) = (Segment::list(&self.bucket).await?, self.events());
+        let all = Segment::list(&self.bucket, self.events().1).await?;
+        let (last, forgotten) = self.events();
         let rooted = Segment::rooted(&all, forgotten);
         let ends = all.iter().rev().map(|it| it.last);
         for end in ends.filter(|it| it.number <= last && rooted.contains_key(it)) {
