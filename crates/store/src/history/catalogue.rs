@@ -6,7 +6,7 @@
 //!     entries-000000.parquet       by wallet and number, with balances
 //!     keys-000000.parquet          the numbers of the events about each ID
 //!     index                        the first key and the hash of each row group
-//! history/files.csv                the files of entries that count, for other programs
+//! history/files.csv                the volumes that count, and how many files of entries each has
 //! ```
 //!
 //! The books list a few [nodes](Node), and each piece has the hashes of those below it. So nothing is listed

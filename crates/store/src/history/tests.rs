@@ -1,6 +1,6 @@
 //! Volumes must answer every query as the archive that they were made from does.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, path::Path};
 
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -9,7 +9,13 @@ use tollgate_ledger::{
     Reason, ShelfStep, Stage, Transfer, TransferId, VERSION_19, WalletId,
 };
 
-use super::{DAY_MS, Events, Home, Take, catalogue, pieces::Pieces, read::Volumes, write::Job};
+use super::{
+    DAY_MS, Events, Home, Take,
+    catalogue::{self, Table},
+    pieces::Pieces,
+    read::Volumes,
+    write::Job,
+};
 use crate::Url;
 
 const START_MS: u64 = 20_000 * DAY_MS;
@@ -66,7 +72,7 @@ fn history(days: &[u64], dice: &mut StdRng) -> (Books, MemoryArchive, Vec<Transf
     (books, archive, ids)
 }
 
-fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &std::path::Path) -> Volumes {
+fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &Path) -> Volumes {
     let home = Home { url: format!("file://{}", folder.display()), folder: "history".into() };
     home.url.parse::<Url>().unwrap().create_folder().unwrap();
     let (now_ms, mut steps) = (START_MS + 999 * DAY_MS, Vec::new());
@@ -159,7 +165,9 @@ fn a_list_of_files_goes_on_past_a_lost_node_and_names_it() {
     let lost = folder.path().join(&nodes[0].folder).join("index");
     std::fs::remove_file(&lost).unwrap();
     let (list, is_whole) = crate::block_on(super::list::files(&pieces, nodes)).unwrap();
-    let files = Vec::from_iter(list.lines().skip(1).map(|it| it.trim_matches('"')));
-    assert_eq!((files[0], files.len(), is_whole), (lost.to_str().unwrap(), 5, false));
-    assert!(files[1..].iter().all(|it| std::fs::exists(it).unwrap()));
+    let file =
+        |row: &str| Path::new(&row.strip_suffix("\",1").unwrap()[1..]).join(Table::Entries.file(0));
+    let files = Vec::from_iter(list.lines().skip(1).map(file));
+    assert_eq!((files[0].parent(), files.len(), is_whole), (lost.parent(), 5, false));
+    assert!(!files[0].exists() && files[1..].iter().all(|it| it.exists()));
 }
