@@ -12,7 +12,7 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream::FuturesUnordered,
 };
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use tokio::{
     sync::{Mutex, Semaphore},
     task::spawn_blocking,
@@ -25,28 +25,37 @@ use super::{
 };
 use crate::{bucket::Bucket, object::Unsound};
 
-/// It holds a month of one wallet's row groups, with room to spare.
-const CACHE_BYTES: u64 = 32 << 20;
+/// It holds what leads to a month of a busy shard's entries several times over.
+const CACHE_BYTES: u64 = 16 << 20;
+/// What the cache spends on each piece, beside its contents.
+const PIECE_BYTES: usize = 256;
 /// Few enough that each arrives in time over a slow link.
 const CHECKED_AT_ONCE: usize = 8;
 static FETCHES: Semaphore = Semaphore::const_new(128);
-static CACHE: LazyLock<Cache<[u8; 16], (Piece, usize), ByBytes>> =
-    LazyLock::new(|| Cache::with_weighter(256, CACHE_BYTES, ByBytes));
+static CACHE: LazyLock<Cache<Name, (Piece, usize), ByBytes>> = LazyLock::new(|| {
+    // In shards, each would be too small for the largest pieces.
+    let mut options = OptionsBuilder::new();
+    options.shards(1).estimated_items_capacity(4_096).weight_capacity(CACHE_BYTES);
+    let options = options.build().expect("it has both capacities");
+    Cache::with_options(options, ByBytes, Default::default(), Default::default())
+});
 /// By URL.
 static BUCKETS: LazyLock<Mutex<HashMap<String, Bucket>>> = LazyLock::new(Mutex::default);
 
+/// The hash of some bytes, and which table or wallet of theirs is kept.
+type Name = ([u8; 16], u64);
 type Piece = Arc<dyn std::any::Any + Send + Sync>;
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<[u8; 16], (Piece, usize)> for ByBytes {
-    fn weight(&self, _: &[u8; 16], &(_, bytes): &(Piece, usize)) -> u64 {
-        bytes as u64
+impl Weighter<Name, (Piece, usize)> for ByBytes {
+    fn weight(&self, _: &Name, &(_, bytes): &(Piece, usize)) -> u64 {
+        (PIECE_BYTES + bytes) as u64
     }
 }
 
-/// The rows of one group, and the first key of the next if there is one.
+/// Those rows of one group whose keys have one first part, and the first key of the next group if there is one.
 pub type Group = (Arc<Vec<Row>>, Option<Key>);
 
 /// The way to a shelf's pieces.
@@ -72,8 +81,14 @@ impl Pieces {
         async move { Ok(try_join_all(all).await?.concat()) }.boxed()
     }
 
-    pub async fn files(&self, volume: &Node) -> Result<Arc<[Vec<Part>; 3]>> {
-        self.listed(volume, volume.contents).await
+    pub async fn files(&self, volume: &Node, table: Table) -> Result<Arc<Vec<Part>>> {
+        let decode = |bytes: Bytes| {
+            let mut tables = postcard::from_bytes::<[Vec<Part>; 3]>(&bytes)?;
+            let files = std::mem::take(&mut tables[table as usize]);
+            let bytes = size_of_val(&files[..]);
+            Ok((files, bytes))
+        };
+        self.piece(volume, INDEX, (volume.contents, table as u64), decode).await
     }
 
     /// A list in a node's index.
@@ -82,24 +97,24 @@ impl Pieces {
         node: &Node,
         extent: Extent,
     ) -> Result<Arc<T>> {
-        let decode = |bytes: Bytes| Ok((postcard::from_bytes::<T>(&bytes)?, 2 * bytes.len() + 256));
-        self.piece(node, INDEX, extent, decode).await
+        let decode = |bytes: Bytes| Ok((postcard::from_bytes::<T>(&bytes)?, 2 * bytes.len()));
+        self.piece(node, INDEX, (extent, 0), decode).await
     }
 
     /// The row group in which `key` is or would be, unless the table is empty.
     pub async fn group(&self, volume: &Node, table: Table, key: Key) -> Result<Option<Group>> {
-        let files = self.files(volume).await?;
-        let Some((number, file, next_file)) = part_with(&files[table as usize], key) else {
+        let files = self.files(volume, table).await?;
+        let Some((number, file, next_file)) = part_with(&files, key) else {
             return Ok(None);
         };
         let groups = self.listed::<Vec<Part>>(volume, file.extent).await?;
         let (_, group, next) = part_with(&groups, key).context("a file has no rows")?;
         let decode = |bytes| {
-            let rows = table::read_group(bytes, group.rows as usize)?;
+            let rows = table::read_group(bytes, group.rows as usize, key.0)?;
             let bytes = rows.iter().map(Row::bytes).sum();
             Ok((rows, bytes))
         };
-        let rows = self.piece(volume, &table.file(number), group.extent, decode).await?;
+        let rows = self.piece(volume, &table.file(number), (group.extent, key.0), decode).await?;
         Ok(Some((rows, next.or(next_file))))
     }
 
@@ -123,9 +138,8 @@ impl Pieces {
 
     /// Reads all that a volume has, and fails if any of it is missing or damaged.
     pub async fn check(&self, volume: &Node) -> Result<()> {
-        let tables = [Table::Events, Table::Entries, Table::Keys];
-        for (table, files) in tables.into_iter().zip(&*self.files(volume).await?) {
-            for (number, file) in files.iter().enumerate() {
+        for table in [Table::Events, Table::Entries, Table::Keys] {
+            for (number, file) in self.files(volume, table).await?.iter().enumerate() {
                 let (groups, name) =
                     (self.listed::<Vec<Part>>(volume, file.extent).await?, table.file(number));
                 for some in groups.chunks(CHECKED_AT_ONCE) {
@@ -141,7 +155,7 @@ impl Pieces {
         &self,
         node: &Node,
         name: &str,
-        extent: Extent,
+        (extent, kept): (Extent, u64),
         decode: impl FnOnce(Bytes) -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
         let load = async {
@@ -150,7 +164,7 @@ impl Pieces {
             let (piece, bytes) = decode(bytes).with_context(|| format!("cannot decode {name}"))?;
             anyhow::Ok((Arc::new(piece) as Piece, bytes))
         };
-        let (piece, _) = CACHE.get_or_insert_async(&extent.hash, load).await?;
+        let (piece, _) = CACHE.get_or_insert_async(&(extent.hash, kept), load).await?;
         piece.downcast().ok().context("two pieces of the history have one hash")
     }
 }

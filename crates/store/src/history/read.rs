@@ -7,13 +7,15 @@ use tollgate_ledger::{
 };
 
 use super::{
+    DAY_MS,
     catalogue::{Bounds, Key, Node, Part, Table, topic_key},
     pieces::{Pieces, part_with},
     table::Row,
 };
 
-/// So many volumes are read at once, which is a month's.
-const VOLUMES_AT_ONCE: usize = 32;
+/// A month's volumes are read at once. A shard has about three a day at the national target.
+const AT_ONCE_MS: u64 = 32 * DAY_MS;
+const VOLUMES_AT_ONCE: usize = 128;
 
 type Numbered = Vec<(u64, Event)>;
 
@@ -138,10 +140,10 @@ impl Volumes {
     /// A piece that cannot be read is an error only once it is needed.
     async fn read_ahead(&self, wallet: WalletId, after: u64, through: u64) -> u64 {
         let volumes = self.between(after, through).await.unwrap_or_default();
-        let volumes = &volumes[volumes.len().saturating_sub(VOLUMES_AT_ONCE)..];
+        let volumes = months(volumes.iter().rev()).next().unwrap_or_default();
         let last = |it| self.pieces.group(it, Table::Entries, (wallet.get(), through));
-        join_all(Vec::from_iter(volumes.iter().map(last))).await;
-        volumes.first().map_or(0, |it| it.after)
+        join_all(Vec::from_iter(volumes.iter().copied().map(last))).await;
+        volumes.last().map_or(0, |it| it.after)
     }
 
     /// The wallet's next few markers. Each entry has a balance, so they are made from those.
@@ -152,7 +154,7 @@ impl Volumes {
         let (mut key, mut count) = ((wallet.get(), after + 1), 0_u64);
         let marker =
             |row: &Row| anyhow::Ok(Marker::new(wallet, (row.key.1, &row.event()?), row.balance));
-        for some in [first].into_iter().chain(rest.chunks(VOLUMES_AT_ONCE)) {
+        for some in Vec::from_iter(months(first.iter()).chain(months(rest.iter()))) {
             let fetches = some.iter().map(|it| self.pieces.group(it, Table::Entries, key));
             join_all(Vec::from_iter(fetches)).await;
             let mut last = None;
@@ -204,7 +206,7 @@ impl Volumes {
             }
         };
         let part = |all: &[Part]| part_with(all, (0, number)).map(|it| it.1).context("no events");
-        let file = part(&self.pieces.files(volume).await?[Table::Events as usize])?;
+        let file = part(&self.pieces.files(volume, Table::Events).await?)?;
         if let Some(at_ms) = any(file.times) {
             return Ok(at_ms);
         }
@@ -227,8 +229,9 @@ impl Volumes {
             self.scan((volume, Table::Keys), (key, 0), take).await.map(|()| numbers)
         };
         let mut events = Vec::new();
-        for some in self.pieces.volumes(&self.nodes, &may_have).await?.rchunks(VOLUMES_AT_ONCE) {
-            let found = try_join_all(Vec::from_iter(some.iter().map(numbers))).await?;
+        let volumes = self.pieces.volumes(&self.nodes, &may_have).await?;
+        for some in Vec::from_iter(months(volumes.iter().rev())) {
+            let found = try_join_all(Vec::from_iter(some.into_iter().rev().map(numbers))).await?;
             for number in found.concat().into_iter().rev() {
                 events.extend(
                     Some(self.event(number).await?).filter(|it| it.1.topic() == Some(topic)),
@@ -240,4 +243,14 @@ impl Volumes {
         }
         Ok(events)
     }
+}
+
+/// Divides `volumes` into those that are read at once.
+fn months<'a>(volumes: impl Iterator<Item = &'a Node>) -> impl Iterator<Item = Vec<&'a Node>> {
+    let mut volumes = volumes.peekable();
+    std::iter::from_fn(move || {
+        let from_ms = volumes.peek()?.times.0;
+        let next = || volumes.next_if(|it| it.times.0.abs_diff(from_ms) < AT_ONCE_MS);
+        Some(std::iter::from_fn(next).take(VOLUMES_AT_ONCE).collect())
+    })
 }

@@ -15,7 +15,7 @@ use anyhow::Result;
 use super::catalogue::Key;
 
 /// What is read at once of each run in the file.
-const BUFFER_BYTES: usize = 32 << 10;
+const BUFFER_BYTES: usize = 16 << 10;
 
 pub struct Sorter<'a> {
     folder: &'a Path,
@@ -38,14 +38,27 @@ impl<'a> Sorter<'a> {
         self.records.extend_from_slice(record);
         self.places.push((key, start..self.records.len() as u32));
         if self.records.len() + size_of_val(&self.places[..]) >= self.run_bytes {
-            let mut file =
-                self.file.take().map_or_else(|| tempfile::tempfile_in(self.folder), Ok)?;
-            let start = file.stream_position()?;
-            self.write_run(BufWriter::new(&file))?;
-            // Dirty pages in bulk would hold up the syncs of the log.
-            file.sync_data()?;
-            self.runs.push(start..file.stream_position()?);
-            self.file = Some(file);
+            self.spill()?;
+        }
+        Ok(())
+    }
+
+    fn spill(&mut self) -> io::Result<()> {
+        let mut file = self.file.take().map_or_else(|| tempfile::tempfile_in(self.folder), Ok)?;
+        let start = file.stream_position()?;
+        self.write_run(BufWriter::with_capacity(BUFFER_BYTES, &file))?;
+        // Dirty pages in bulk would hold up the syncs of the log.
+        file.sync_data()?;
+        self.runs.push(start..file.stream_position()?);
+        self.file = Some(file);
+        Ok(())
+    }
+
+    /// Ends the input. If it has a file, it then holds no records in memory.
+    pub fn close(&mut self) -> io::Result<()> {
+        if self.file.is_some() {
+            self.spill()?;
+            (self.records, self.places) = Default::default();
         }
         Ok(())
     }
@@ -122,6 +135,7 @@ mod tests {
             let (mut sorter, mut sorted) = (Sorter::new(folder.path(), run_bytes), Vec::new());
             keys.iter().for_each(|&key| sorter.push(key, &record(key)).unwrap());
             assert_eq!(sorter.runs.is_empty(), run_bytes == usize::MAX);
+            sorter.close().unwrap();
             sorter.finish(|it| Ok(it.to_vec()).map(|it| sorted.push(it))).unwrap();
             let expected = std::collections::BTreeSet::from_iter(keys.iter().copied());
             assert_eq!(sorted, Vec::from_iter(expected.into_iter().map(record)));

@@ -3,12 +3,12 @@
 //! The last column of every table, `record`, has all that Tollgate reads back: the key, a balance and the encoded
 //! event. The other columns say the same for other programs.
 
-use std::{io::Write, sync::Arc};
+use std::{fmt::Display, io::Write, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parquet::{
-    basic::Compression,
+    basic::{Compression, Encoding},
     column::reader::ColumnReaderImpl,
     data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArrayType, Int64Type},
     file::{
@@ -26,6 +26,8 @@ use super::catalogue::{Bounds, Extent, Key, Part, Table};
 /// A reader fetches one row group to find a row.
 const GROUP_ROWS: usize = 2_048;
 const FILE_GROUPS: usize = 64;
+/// A file is filled in memory, and ends with the group that takes it past this.
+const FILE_BYTES: usize = 12 << 20;
 const RECORD: &str = "required binary record;";
 /// In the order of [`write_entries`].
 const ENTRY_COLUMNS: &str = "
@@ -70,12 +72,13 @@ impl Row {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.event.len()
+        // The record's key and balance, and what `Bytes` and the allocator add.
+        size_of::<Self>() + self.event.len() + 64
     }
 }
 
-/// The rows of the group whose column of records is `chunk`.
-pub fn read_group(chunk: Bytes, rows: usize) -> Result<Vec<Row>> {
+/// Of the group whose column of records is `chunk`, the rows whose keys begin with `wanted`.
+pub fn read_group(chunk: Bytes, rows: usize, wanted: u64) -> Result<Vec<Row>> {
     let schema = parse_message_type(&format!("message m {{ {RECORD} }}"))?;
     let column = SchemaDescriptor::new(schema.into()).column(0);
     let place = ColumnChunkMetaData::builder(column.clone())
@@ -87,7 +90,15 @@ pub fn read_group(chunk: Bytes, rows: usize) -> Result<Vec<Row>> {
     let mut reader = ColumnReaderImpl::<ByteArrayType>::new(column, Box::new(pages));
     reader.read_records(rows, None, None, &mut records)?;
     ensure!(records.len() == rows, "a row group is short");
-    records.into_iter().map(|it| Row::parse(Bytes::from_owner(it))).collect()
+    let mut kept = Vec::new();
+    for record in &records {
+        if postcard::from_bytes::<u64>(record.data())? == wanted {
+            // A slice would keep the whole page in memory.
+            kept.push(Row::parse(Bytes::copy_from_slice(record.data()))?);
+        }
+    }
+    kept.shrink_to_fit();
+    Ok(kept)
 }
 
 /// Fills one file of a table, with records in the order of their keys.
@@ -105,14 +116,26 @@ impl FileWriter {
     pub fn new(table: Table) -> Result<Self> {
         let columns = if table == Table::Entries { ENTRY_COLUMNS } else { "" };
         let schema = parse_message_type(&format!("message m {{ {columns} {RECORD} }}"))?;
-        let properties = WriterProperties::builder()
+        let mut properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
-            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_statistics_enabled(EnabledStatistics::None)
             .set_offset_index_disabled(true)
-            .set_column_dictionary_enabled("record".into(), false)
-            .set_column_dictionary_enabled("id".into(), false)
-            .set_column_statistics_enabled("record".into(), EnabledStatistics::None);
-        let file = SerializedFileWriter::new(Vec::new(), schema.into(), properties.build().into())?;
+            .set_dictionary_enabled(false);
+        for name in ["step", "kind", "asset", "reason"] {
+            properties = properties.set_column_dictionary_enabled(name.into(), true);
+        }
+        for name in ["wallet", "event", "time", "payer", "payee", "amount"] {
+            properties = properties
+                .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED)
+                .set_column_compression(name.into(), Compression::UNCOMPRESSED);
+        }
+        // Only by these can a query skip row groups.
+        for name in ["wallet", "time"] {
+            properties =
+                properties.set_column_statistics_enabled(name.into(), EnabledStatistics::Chunk);
+        }
+        let bytes = Vec::with_capacity(FILE_BYTES + FILE_BYTES / 4);
+        let file = SerializedFileWriter::new(bytes, schema.into(), properties.build().into())?;
         let (groups, records, ends, times) = Default::default();
         Ok(Self { table, file, groups, records, ends, times })
     }
@@ -125,7 +148,7 @@ impl FileWriter {
         if self.ends.len() == GROUP_ROWS {
             self.end_group()?;
         }
-        Ok(self.groups.len() == FILE_GROUPS)
+        Ok(self.groups.len() == FILE_GROUPS || self.file.bytes_written() >= FILE_BYTES)
     }
 
     /// Gives the file and its row groups.
@@ -202,15 +225,23 @@ fn numbers(
 }
 
 fn amounts(group: &mut Group<impl Write + Send>, values: impl Iterator<Item = i128>) -> Result<()> {
-    column::<FixedLenByteArrayType>(group, values.map(|it| Some(it.to_be_bytes().to_vec().into())))
+    let all = Bytes::from_iter(values.flat_map(i128::to_be_bytes));
+    let amount = |bytes| Some(ByteArray::from(all.slice_ref(bytes)).into());
+    column::<FixedLenByteArrayType>(group, all.chunks(size_of::<i128>()).map(amount))
 }
 
 fn texts(
     group: &mut Group<impl Write + Send>,
-    values: impl Iterator<Item = Option<impl ToString>>,
+    values: impl Iterator<Item = Option<impl Display>>,
 ) -> Result<()> {
-    let bytes = |text: String| ByteArray::from(text.into_bytes());
-    column::<ByteArrayType>(group, values.map(|it| Some(bytes(it?.to_string()))))
+    let mut all = Vec::new();
+    let places = Vec::from_iter(values.map(|text| {
+        let start = all.len();
+        write!(all, "{}", text?).expect("memory takes any text");
+        Some(start..all.len())
+    }));
+    let all = Bytes::from(all);
+    column::<ByteArrayType>(group, places.into_iter().map(|it| Some(all.slice(it?).into())))
 }
 
 /// Writes the group's next column.

@@ -1,9 +1,10 @@
 //! Turns the events that a shelf lacks into volumes. It runs on a thread that may wait.
 
-use std::{collections::HashMap, mem, ops::ControlFlow, path::PathBuf};
+use std::{mem, ops::ControlFlow, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use foldhash::{HashMap, HashMapExt};
 use tollgate_ledger::{Books, Event, ShardId, ShardMap, ShelfStep, Signed, WalletId};
 
 use super::{
@@ -39,8 +40,32 @@ struct Place {
     through: u64,
     /// The books' last event.
     last: u64,
-    /// Of the shard's wallets that have later events.
-    balances: HashMap<WalletId, i128>,
+    balances: Balances,
+}
+
+/// Those of all of a shard's wallets. As bytes they need no padding, so a wallet takes 29 to 57 bytes.
+struct Balances(HashMap<WalletId, [u8; 16]>);
+
+impl Balances {
+    /// It lets go of the books at once, since they cost a second copy of each wallet that changes meanwhile.
+    fn of(books: Books) -> Self {
+        let mut all = HashMap::with_capacity(books.wallet_count() as usize);
+        all.extend(
+            books.wallets().map(|(id, it)| (id, books.final_balance(id, it).0.to_ne_bytes())),
+        );
+        Self(all)
+    }
+
+    /// Gives the new balance. A wallet that was never opened has events too, but they change nothing.
+    fn add(&mut self, wallet: WalletId, change: i128) -> i128 {
+        if change == 0 && !self.0.contains_key(&wallet) {
+            return 0;
+        }
+        let bytes = self.0.entry(wallet).or_default();
+        let balance = i128::from_ne_bytes(*bytes) + change;
+        *bytes = balance.to_ne_bytes();
+        balance
+    }
 }
 
 impl Job<'_> {
@@ -81,18 +106,18 @@ impl Job<'_> {
         Ok(at_ms)
     }
 
-    /// Takes the balances back to the end of the shelf, and lets go of the books.
+    /// Takes the balances back to the end of the shelf.
     fn rewind(&self, books: Books) -> Result<Place> {
         let (through, last) = (books.shelf().context("no shelf")?.through, books.last_event());
-        let present = |id| books.wallet(id).map_or(0, |it| books.final_balance(id, it).0);
-        let mut balances = HashMap::new();
+        let (shard, map) = (books.shard(), books.shard_map());
+        let mut balances = Balances::of(books);
         self.events.each(through, last, &mut |_, event| {
-            for id in event.histories().filter(|&id| books.remote(id).is_none()) {
-                *balances.entry(id).or_insert_with(|| present(id)) -= event.change_of(id);
+            for id in event.histories().filter(|&id| map.shard_of(id) == shard) {
+                balances.add(id, -event.change_of(id));
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(Place { shard: (books.shard(), books.shard_map()), through, last, balances })
+        Ok(Place { shard: (shard, map), through, last, balances })
     }
 
     fn write_volume(&self, place: &mut Place) -> Result<Node> {
@@ -114,9 +139,8 @@ impl Job<'_> {
             volume.push(Table::Events, &record, Some(event.at_ms))?;
             // From before a doubling, each half stores the entries of its own wallets.
             for id in event.histories().filter(|&id| map.shard_of(id) == shard) {
-                let balance = place.balances.get_mut(&id).context("a wallet has no balance")?;
-                *balance += event.change_of(id);
-                table::record((id.get(), number), Signed(*balance), &bytes, &mut record);
+                let balance = place.balances.add(id, event.change_of(id));
+                table::record((id.get(), number), Signed(balance), &bytes, &mut record);
                 entries.push((id.get(), number), &record)?;
             }
             let topic = event.topic().map(|topic| {
@@ -135,6 +159,8 @@ impl Job<'_> {
         })?;
         ensure!(place.through > after, "a volume has no events");
         volume.end_file(Table::Events)?;
+        entries.close()?;
+        keys.close()?;
         for (table, sorter) in [(Table::Entries, entries), (Table::Keys, keys)] {
             sorter.finish(|record| volume.push(table, record, None))?;
             volume.end_file(table)?;
