@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -211,10 +212,14 @@ def test_answers_stay_the_same_through_forgetting_a_doubling_and_a_restore(tmp_p
         shop.refund_an_old_order()
         shop.trade()
         dev.wait_until_whole()
+        old_file = shutil.copy(dev.dir / "cluster.toml", tmp_path)
         dev.run(BINARY, "reshard")
         shop.trade()
         shop.await_forgetting()
         shop.compare()
+        # Bug 515.
+        whole = shop.answer(f"export --cluster={old_file}")
+        assert not any("brought_forward" in it for it in whole)
         shop.query_as_the_guide_says(store)
         shop.refund_an_old_order()
         time.sleep(3)

@@ -54,6 +54,8 @@ pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exi
         None => Backup::take(cluster.insert(remote.connect().await?), &folder.scratch()).await?,
     };
     let flaw = tollgate_backup::flaw(&checkpoint.cuts).or_else(|| backup.manifest().flaw.clone());
+    // Taking the backup may have shown that the shards have been doubled.
+    let cluster = cluster.map(|it| it.into_current());
     let Exported { balances, history, escrow, holds, frozen, bounds } =
         backup.export_with(cluster.as_ref(), &dir).await?;
     folder.finish()?;
