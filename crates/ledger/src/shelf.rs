@@ -47,7 +47,8 @@ pub type Topic<'a> = (&'a TransferId, Option<u8>);
 impl Horizon {
     /// The last event that may be forgotten.
     pub(crate) fn shelved(&self) -> u64 {
-        self.shelf.as_ref().filter(|it| it.is_growing).map_or(u64::MAX, |it| it.through)
+        let waits = |it: &&Shelf| it.is_growing && !planted::bug("forget-before-it-is-stored");
+        self.shelf.as_ref().filter(waits).map_or(u64::MAX, |it| it.through)
     }
 }
 

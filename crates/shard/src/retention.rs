@@ -161,6 +161,7 @@ impl Retention {
         }
         let limit_ms = self.readers.limit(now, wall_ms.saturating_sub(lag_ms), period, horizon);
         let shelf = books.shelf().filter(|it| it.is_growing && it.through < books.last_event());
+        let shelf = shelf.filter(|_| !planted::bug("forget-before-it-is-stored"));
         let limit_ms = shelf.map_or(limit_ms, |it| it.until_ms.min(limit_ms));
         let goal_ms = limit_ms.min(self.paced_ms.saturating_sub(lag_ms));
         if goal_ms > self.floor_ms {

@@ -120,7 +120,7 @@ impl Refunds {
         let (question, mut recalled) = ((payment, refund.id.wallet), None);
         let paid = if cx.books.is_shelved(&payment.transfer) {
             let (paid, tally) = self.recall(cx, peers, question)?;
-            recalled = tally;
+            recalled = tally.filter(|_| !planted::bug("old-refunds-are-not-recalled"));
             Some(paid)
         } else {
             self.paid(cx, peers, question, since)

@@ -106,6 +106,9 @@ impl Oracle {
                     && answer.transfer.as_ref().is_some_and(|transfer| transfer.id == *id);
                 ensure!(fits, "tier", "a lookup of {id} at {wait} gave {answer:?}");
                 let decided = self.truth.fate(id).is_some_and(|fate| fate.decided < asked);
+                if self.truth.books(shard).is_shelved(id) {
+                    self.paths.hit(Path::LookedUpOnShelf);
+                }
                 let stale = decided && answer.status == Status::Tentative;
                 ensure!(!stale, "linearizable", "{id} was decided, and then called tentative");
                 let transfer = answer.transfer.as_ref().expect("it fits");
@@ -305,7 +308,7 @@ impl Oracle {
         next: Option<u64>,
     ) -> Check {
         let newest = events.first().map_or(0, |(number, _)| *number);
-        let forgotten = self.truth.books(shard).horizon().forgotten();
+        let forgotten = self.truth.books(shard).gone();
         let is_newest = |last| last == newest || (newest == 0 && last <= forgotten);
         let fresh = self
             .truth

@@ -72,7 +72,8 @@ impl Oracle {
                 (Path::RefundTooLarge, part.is_some_and(|it| total > it.transfer.amount))
             }
             Reason::PaymentExpired => {
-                (Path::RefundTooLate, truth.is_beyond_retention(refund, payment))
+                let is_in_store = self.is_in_store(&payment.transfer);
+                (Path::RefundTooLate, truth.is_beyond_retention(refund, payment) && !is_in_store)
             }
             Reason::PayeeClosed => {
                 let payee = payment.transfer.wallet;
@@ -149,6 +150,9 @@ impl Oracle {
         let kept = books.tally(payment, self.truth.archive(shard));
         let is_kept = kept == Some(due) || books.bars_refunds(&payment.transfer);
         ensure!(is_kept, "refund", "the books have {kept:?} after {refund:?}");
+        if books.is_shelved(&payment.transfer) {
+            self.paths.hit(Path::RefundedFromShelf);
+        }
         if due.number > 1 {
             self.paths.hit(Path::RefundedAgain);
         }

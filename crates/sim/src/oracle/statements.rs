@@ -31,7 +31,7 @@ impl Oracle {
         result: &Result<Reply, Refusal>,
     ) -> Check {
         let (books, heights) = (self.truth.books(shard), self.truth.heights(shard));
-        let (Period { from_ms, to_ms }, forgotten) = (query.period, books.horizon().forgotten());
+        let (Period { from_ms, to_ms }, forgotten) = (query.period, books.gone());
         let end = to_ms.and_then(|at_ms| heights.fall(at_ms));
         let start = from_ms.map(|at_ms| heights.fall(at_ms).unwrap_or(books.last_event()));
         let span = start.unwrap_or(0) + 1..=end.unwrap_or(books.last_event());

@@ -69,7 +69,8 @@ struct State {
     channels: Vec<(Head, Head, u64)>,
     last_event: u64,
     checkpoint: u64,
-    horizon: (u64, u64),
+    /// Its time, the last event that is forgotten, and the last that no shelf has either.
+    horizon: (u64, u64, u64),
 }
 
 /// What has become of an ID, whether or not its payer's shard knows it all.
@@ -100,7 +101,7 @@ impl State {
             channels: channels.map(|it| (it.sent, it.received, it.settled())).collect(),
             last_event: books.last_event(),
             checkpoint: books.checkpoint(),
-            horizon: (books.horizon().at_ms(), books.horizon().forgotten()),
+            horizon: (books.horizon().at_ms(), books.horizon().forgotten(), books.gone()),
         }
     }
 }
@@ -177,9 +178,9 @@ impl Truth {
         &self.shard(shard).heights
     }
 
-    /// The shard's last event and its last forgotten one, at each time since `asked`.
+    /// The shard's last event and the last that it cannot serve, at each time since `asked`.
     pub fn moments_since(&self, shard: ShardId, asked: Tick) -> impl Iterator<Item = (u64, u64)> {
-        self.shard(shard).states_since(asked).map(|state| (state.last_event, state.horizon.1))
+        self.shard(shard).states_since(asked).map(|state| (state.last_event, state.horizon.2))
     }
 
     pub fn fate(&self, id: &TransferId) -> Option<&Fate> {
@@ -547,7 +548,7 @@ impl Oracle {
                 let fits = opened.is_empty() || count <= self.settings.wallets_max;
                 ensure!(fits, "P11", "shard {shard} has {count} wallets, which is too many");
             }
-            Op::Forget(_) => self.note_horizon(shard),
+            Op::Forget(_) => self.note_horizon(shard)?,
             Op::Close(_) => self.paths.hit(Path::WalletClosed),
             Op::Cut(number) => {
                 if *number > cuts.last().map_or(0, |cut| cut.number) + 1 {

@@ -24,6 +24,7 @@ mod peers;
 mod process;
 mod regions;
 mod server;
+mod shelf;
 mod store;
 mod trouble;
 mod upgrade;
@@ -138,6 +139,8 @@ pub struct World {
     pub checkpoint: u64,
     pub tracing: bool,
     pub store: Option<ObjectStore>,
+    /// If the history is in a store.
+    pub keepers: Option<shelf::Keepers>,
     /// By shard and seat: its holders, oldest first.
     seats: Vec<Vec<Vec<HolderId>>>,
     servers: Vec<Server>,
@@ -188,6 +191,7 @@ impl World {
             checkpoint: 0,
             tracing: false,
             store: None,
+            keepers: None,
             servers: Vec::new(),
             seats: vec![vec![Vec::new(); shape.seats.into()]; shape.shards.into()],
             operator: Operator::new(cluster_file(&shape)),
