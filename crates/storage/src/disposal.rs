@@ -74,19 +74,23 @@ impl Doomed {
         thread::sleep(GRACE.saturating_sub(self.since.elapsed()));
         // A power cut must not bring the name back with a shorter file.
         File::open(&self.folder)?.sync_all()?;
-        let metadata = self.file.metadata()?;
-        if metadata.nlink() > 0 || !is_open_only_as(&self.file) {
+        if self.file.metadata()?.nlink() > 0 || !is_open_only_as(&self.file) {
             return Ok(());
         }
-        for steps_left in (0..metadata.len().div_ceil(STEP_BYTES)).rev() {
-            let began = Instant::now();
-            self.file.set_len(steps_left * STEP_BYTES)?;
-            if self.since.elapsed() < LEISURE {
-                thread::sleep((began.elapsed() * REST_PER_STEP).min(LEISURE));
-            }
-        }
-        Ok(())
+        empty(&self.file, self.since)
     }
+}
+
+/// Shortens a file to nothing, which has had no use `since` then.
+pub(crate) fn empty(file: &File, since: Instant) -> io::Result<()> {
+    for steps_left in (0..file.metadata()?.len().div_ceil(STEP_BYTES)).rev() {
+        let began = Instant::now();
+        file.set_len(steps_left * STEP_BYTES)?;
+        if since.elapsed() < LEISURE {
+            thread::sleep((began.elapsed() * REST_PER_STEP).min(LEISURE));
+        }
+    }
+    Ok(())
 }
 
 /// Linux grants a write lease only on a file that nobody else has open, in any process.

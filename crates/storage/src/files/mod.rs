@@ -12,7 +12,7 @@ mod tripwire;
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 pub use memory::MemoryDisk;
-pub(crate) use real::{RealFiles, copy_file, is_in_memory, write_out};
+pub(crate) use real::{REST_MIN, RealFiles, copy_file, is_in_memory, write_out};
 use serde::{Deserialize, Serialize};
 pub(crate) use tollgate_wire::ASIDE;
 

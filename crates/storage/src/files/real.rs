@@ -25,7 +25,7 @@ use crate::{
 
 /// Small at first, since hundreds of idle replicas may share one disk.
 const SEGMENT_BYTES: RangeInclusive<u64> = 128 << 10..=8 << 20;
-const REST_MIN: Duration = Duration::from_millis(2);
+pub(crate) const REST_MIN: Duration = Duration::from_millis(2);
 /// A write sets both of a file's times, but not on every system from one reading of the clock.
 const CLOCK_SLACK_NS: i128 = 20_000_000;
 

@@ -3,14 +3,13 @@
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
-    fs::File,
-    io::{self, BufRead, BufReader, BufWriter, Cursor, Read, Seek, Write},
+    io::{self, BufRead, BufReader, Cursor, Read, Write},
     ops::Range,
-    os::unix::fs::FileExt,
     path::Path,
 };
 
 use anyhow::Result;
+use tollgate_storage::ScratchFile;
 
 use super::catalogue::Key;
 
@@ -22,7 +21,7 @@ pub struct Sorter<'a> {
     run_bytes: usize,
     records: Vec<u8>,
     places: Vec<(Key, Range<u32>)>,
-    file: Option<File>,
+    file: Option<ScratchFile>,
     runs: Vec<Range<u64>>,
 }
 
@@ -44,12 +43,11 @@ impl<'a> Sorter<'a> {
     }
 
     fn spill(&mut self) -> io::Result<()> {
-        let mut file = self.file.take().map_or_else(|| tempfile::tempfile_in(self.folder), Ok)?;
-        let start = file.stream_position()?;
-        self.write_run(BufWriter::with_capacity(BUFFER_BYTES, &file))?;
-        // Dirty pages in bulk would hold up the syncs of the log.
-        file.sync_data()?;
-        self.runs.push(start..file.stream_position()?);
+        let new = || tempfile::tempfile_in(self.folder).map(ScratchFile::new);
+        let mut file = self.file.take().map_or_else(new, Ok)?;
+        let start = file.written();
+        self.write_run(&mut file)?;
+        self.runs.push(start..file.written());
         self.file = Some(file);
         Ok(())
     }
@@ -109,14 +107,14 @@ fn read_head(run: &mut impl BufRead) -> io::Result<Option<[u64; 3]>> {
 }
 
 struct Stretch<'a> {
-    file: &'a File,
+    file: &'a ScratchFile,
     left: Range<u64>,
 }
 
 impl Read for Stretch<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = buffer.len().min((self.left.end - self.left.start) as usize);
-        self.file.read_exact_at(&mut buffer[..length], self.left.start)?;
+        self.file.read_at(self.left.start, &mut buffer[..length])?;
         self.left.start += length as u64;
         Ok(length)
     }
