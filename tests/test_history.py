@@ -300,6 +300,7 @@ def test_a_store_that_hangs_delays_no_payment_and_nothing_is_forgotten_meanwhile
         shop.await_forgetting()
         assert shop.get(f"transfers/{recent['id']}")["status"] == "completed"
         assert [shop.refund(order, 100), shop.refund(order, 1)] == [None, "exceeds_payment"]
+        dev.run(BINARY, "store", "fetch", s3.url, "fetched")
         shop.compare()
 
 

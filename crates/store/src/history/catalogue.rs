@@ -93,6 +93,15 @@ impl Extent {
         Self { offset, length: bytes.len() as u64, hash }
     }
 
+    /// Divides a whole object into extents. The last asks for one byte too many, which shows any that were added.
+    pub fn cover(object: &[u8]) -> Vec<Self> {
+        const BYTES: usize = 256 << 10;
+        let pieces = (0..).step_by(BYTES).zip(object.chunks(BYTES));
+        let mut all = Vec::from_iter(pieces.map(|(offset, bytes)| Self::of(offset, bytes)));
+        all.last_mut().into_iter().for_each(|it| it.length += 1);
+        all
+    }
+
     /// Appends `value` to an index.
     pub fn append(index: &mut Vec<u8>, value: &impl Serialize) -> Self {
         let offset = index.len();
@@ -101,8 +110,8 @@ impl Extent {
     }
 }
 
-/// A file of a table, whose extent in the index lists its row groups. Or else one of those, whose extent in
-/// its file is the column of records.
+/// A file of a table, whose extent in the index lists its row groups, and then [covers](Extent::cover) it.
+/// Or else one of those groups, whose extent in its file is the column of records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Part {
     pub first: Key,

@@ -140,10 +140,11 @@ impl Pieces {
     pub async fn check(&self, volume: &Node) -> Result<()> {
         for table in [Table::Events, Table::Entries, Table::Keys] {
             for (number, file) in self.files(volume, table).await?.iter().enumerate() {
-                let (groups, name) =
-                    (self.listed::<Vec<Part>>(volume, file.extent).await?, table.file(number));
-                for some in groups.chunks(CHECKED_AT_ONCE) {
-                    try_join_all(some.iter().map(|it| self.find(volume, &name, it.extent))).await?;
+                let (_, lists) = self.find(volume, INDEX, file.extent).await?;
+                let (_, cover) = postcard::from_bytes::<(Vec<Part>, Vec<Extent>)>(&lists)?;
+                let name = table.file(number);
+                for some in cover.chunks(CHECKED_AT_ONCE) {
+                    try_join_all(some.iter().map(|&it| self.find(volume, &name, it))).await?;
                 }
             }
         }

@@ -171,3 +171,28 @@ fn a_list_of_files_goes_on_past_a_lost_node_and_names_it() {
     assert_eq!((files[0].parent(), files.len(), is_whole), (lost.parent(), 5, false));
     assert!(!files[0].exists() && files[1..].iter().all(|it| it.exists()));
 }
+
+/// Bug 516.
+#[test]
+fn a_check_names_a_file_that_has_any_other_bytes() {
+    let (folder, dice) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(3));
+    let (mut books, mut archive, _) = history(&[5_000], dice);
+    let Volumes { pieces, nodes } = shelve(&mut books, &mut archive, folder.path());
+    let check = || crate::block_on(pieces.check(&nodes[0])).map_err(|it| it.to_string());
+    for name in [Table::Events, Table::Entries, Table::Keys].map(|it| it.file(0)) {
+        let path = folder.path().join(&nodes[0].folder).join(&name);
+        let whole = std::fs::read(&path).unwrap();
+        let flipped = [0, 100, whole.len() - 20].map(|place| {
+            let mut bytes = whole.clone();
+            bytes[place] ^= 1;
+            bytes
+        });
+        let resized = [whole[..whole.len() - 1].to_vec(), [&whole[..], &[0]].concat()];
+        for bytes in flipped.into_iter().chain(resized) {
+            std::fs::write(&path, bytes).unwrap();
+            assert!(check().unwrap_err().contains(&format!("{name} is damaged")));
+        }
+        std::fs::write(&path, whole).unwrap();
+        assert_eq!(check(), Ok(()));
+    }
+}

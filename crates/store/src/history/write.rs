@@ -241,8 +241,9 @@ impl Volume {
     fn end_file(&mut self, table: Table) -> Result<()> {
         let Some(file) = mem::take(&mut self.file) else { return Ok(()) };
         let ((bytes, groups), files) = (file.finish()?, &mut self.files[table as usize]);
+        let extent = Extent::append(&mut self.index, &(&groups, Extent::cover(&bytes)));
         put(&self.bucket, &table.file(files.len()), bytes)?;
-        let mut file = Part { extent: Extent::append(&mut self.index, &groups), ..groups[0] };
+        let mut file = Part { extent, ..groups[0] };
         for group in &groups[1..] {
             file.rows += group.rows;
             file.times.join(group.times);

@@ -130,8 +130,8 @@ async fn read_events(
     while end.number > forgotten {
         let Some(segment) = rooted.get(&end).or_else(|| all.iter().find(|it| it.last == end))
         else {
-            let folder = shard.bucket.full_name("events");
-            bail!("the store's object {folder}/*-{:012}-{:016x} is missing", end.number, end.hash);
+            let name = format!("events/*-{:012}-{:016x}", end.number, end.hash);
+            bail!("the store's object {} is missing", shard.bucket.missing_name(&name));
         };
         needed.push(*segment);
         end = segment.after;
