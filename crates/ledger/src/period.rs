@@ -84,8 +84,8 @@ impl Fall {
         let mut peaks = setbacks.iter().copied().chain([(*last_event, *clock_ms)]);
         let (high, _) = peaks.find(|&(_, peak_ms)| peak_ms >= at_ms)?;
         let (mut forgotten, mut until_ms) = (horizon.forgotten(), books.forgotten_until_ms());
-        // A recent time must not depend on the store.
-        if let Some(shelf) = shelf.filter(|_| at_ms < until_ms) {
+        // A recent time must not depend on the store, unless a clock that was ahead had reached it long ago.
+        if let Some(shelf) = shelf.filter(|_| at_ms < until_ms || high <= forgotten) {
             (forgotten, until_ms) = (shelf.after, shelf.times_from_ms);
         }
         let is_old = forgotten > 0 && at_ms < until_ms;
@@ -174,7 +174,7 @@ impl SpanSearch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Archive, MemoryArchive};
+    use crate::{Archive, MemoryArchive, ShelfStep, VERSION_19};
 
     /// The books of a replica that replayed a step back, those of one that has an old release's
     /// snapshot, and their events.
@@ -194,6 +194,34 @@ mod tests {
             search.take(archive.read(number, 1)[0].at_ms);
         }
         search
+    }
+
+    /// Bug 519.
+    #[test]
+    fn a_time_that_a_clock_had_jumped_past_is_found_on_the_shelf() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        let (begin, catalogue) = (|term| Op::Begin(term, [0; 32], 0), Box::default());
+        let stored = ShelfStep::Extend { after: 0, through: 4, until_ms: 35_000, catalogue };
+        for (op, at_ms) in [
+            (Op::Upgrade(Stage::at(VERSION_19)), 10_000),
+            (Op::Shelf(ShelfStep::Open.into()), 10_000),
+            (begin(1), 10_000),
+            (begin(2), 600_000),
+            (begin(3), 20_000),
+            (begin(4), 30_000),
+            (Op::Forget(25_000), 30_000),
+            (begin(5), 40_000),
+            (Op::Shelf(stored.into()), 40_000),
+            (Op::Forget(35_000), 40_000),
+        ] {
+            books.apply(&op, at_ms, &mut archive).unwrap();
+        }
+        assert_eq!((books.horizon().forgotten(), books.gone()), (4, 0));
+        let mut search = books.search_span(Period { from_ms: None, to_ms: Some(38_000) });
+        while let Some(number) = search.needs() {
+            search.take(archive.read(number, 1)[0].at_ms);
+        }
+        assert_eq!(search.found().map(|it| (it.after, it.through)), Some((0, 1)));
     }
 
     /// Bug 350.
