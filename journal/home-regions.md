@@ -46,6 +46,7 @@ late exactly while that shard is led elsewhere. Placing it in the first region w
 ## The simulator
 
 `--regions` loses a region by a cut, a power cut or a kill, demands a leader elsewhere within a second, and forbids any revert while the leaders go home. Other faults follow.
+It keeps the seed's standing loss, of up to 1% of messages. Three planted bugs show that it and the stories notice a leader in the wrong place.
 Its first version failed 25 seeds of 70 with repeated events. That was the scenario's fault: it began the workload three times, and so had three readers on each feed.
 
 ## Measured
@@ -68,14 +69,40 @@ Its one client is near to every region. No answer was wrong, and `tollgate check
 | reverted, refused or timed out meanwhile | none |
 | instant payments downgraded meanwhile, by a handover or for want of an allowance | 1,950, 1,754, 1,471 |
 
-**The targets for the tails, 5 and 40 ms, are not shown.** Fast payments met theirs in one run of three. For instant ones, 16 ms is the way to another region and a little more.
-We think that those are the mix's onward spends, a tenth of all transfers. This client sends one the moment that its funding is acknowledged, so it reaches the payee's region 15 ms before the offer can. No real client's news travels that fast.
-The script's load `0 --onward 0` would settle it. It has run only on three crowded cores, where the p99 was 10 to 19 ms without those spends and 17 to 21 with them, which shows nothing.
+That did not show the targets for the tails, 5 and 40 ms, so we looked at each.
 
-The longer tail while a region returns is not explained. The handovers are too short for it, and catching up is the likely cause.
+## The instant tail is money that has not crossed yet
+
+A tenth of the mix's transfers are onward spends. This client sends one the moment that its funding is acknowledged, and it is near to every region. So a spend can reach its payer's region 15 ms before the offer does, which no real client's news could.
+Those are about 2% of the instant tier, and so they alone set its p99. `bench` now reports them apart, as `instant_funded`, and the mix is unchanged. Cells are the median and p99 in ms, with `c7ade73d` and 5 s for each run.
+
+| | all instant | funded at home | funded from afar | fast |
+|---|---|---|---|---|
+| three runs | 0.6 / 16.0 to 16.1 | 0.5 / 2.6, 4.7, 2.9 | 16.4 / 17.9 to 18.0 | 34.6 / 37.6, 39.2, 37.6 |
+| `--onward 0`, one run | 0.5 / 1.9 | | none | 34.3 / 36.9 |
+
+A spend from afar thus waits for the crossing and at most 3 ms more. A ticket that the payee's shard could check would save that wait, but only for a client that outruns the offer. It was not built.
+
+## Where a fast payment's 34.6 ms go
+
+The round trip is 30, and an instant payment shows that the client's part is 0.5. Writes between distant servers are [2 ms apart](fewer-packets.md), which costs 1 ms each way on average. By arithmetic, the wait for a round costs 0.7 more. That leaves 1.4 for the follower's turn and sync.
+We suspected cubic's window during the payroll, and tried these with [switches](patches/late-episodes.patch), once each:
+
+| | instant at home, p99 | fast |
+|---|---|---|
+| as built | 2.6 | 34.6 / 37.6 |
+| no salaries | 2.6 | 34.3 / 38.7 |
+| Reno, which has no early end to its slow start | 1.9 | 34.3 / 36.9 |
+| writes 0.5 ms apart | 4.2 | 32.6 / 37.1 |
+| the same with Reno, and with BBR | 6.8, 4.4 | 33.0 / 43.8, 32.8 / 36.9 |
+| the same with Reno and 64 rounds in flight | 3.8 | 32.5 / 36.1 |
+
+**The window is not the cause.** Closer writes gain 2 ms at the median and nothing at the p99, and allow four times the packets, which are [what real machines run out of](where-the-time-goes.md). So the gap stays.
+The fast tail rose and fell with that of a bare ping to the leaders. Much of that was [the test network waiting for a core](lost-packets.md#the-second-round).
 
 ## What is left
 
 - A handover downgrades instant payments, and so refuses those that forbid a downgrade.
 - A move that is made with the command is checked against the homes, but the shard itself does not check it.
-- A decline takes 70 ms here. The notices that might shorten it have not been built.
+- While a region returns, the tails are longer. Each leader's handover stalls its shard for about 100 ms, and we have not separated that from catching up.
+- A decline takes 70 ms here.

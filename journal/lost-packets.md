@@ -42,6 +42,22 @@ We think that a settled BBR is late because it paces a burst at the average rate
 - **Keeping the servers' writes 2 ms apart with a spare**, and not 1 ms, gave 77 and 50 at 30 ms, against 84 and 35. Cubic hid any difference.
 - **64 shards** missed on these four cores even without loss, and were not run with BBR.
 
+## The second round
+
+After [the sign of a loss had changed](queueing.md#late-packets-were-taken-for-lost-ones), 30 ms held in five loads of five, with 99.6, 99.8, 99.8, 99.8 and 99.2. But 2 ms held in one of five, with 96.1, 93.0, 92.4, 99.6 and 98.1, and mostly for safe payments.
+Most seconds were 99.8% on time, and a few far worse. [A trace](patches/late-episodes.patch) put the late payments beside slow turns, slow syncs, bytes that the kernel had not sent, and packets that the test network delivered late. It showed two causes.
+
+**The test network was late.** Its threads shared twelve cores with the load generator, and still waited for one, for 4 to 16 ms at a time. That happened without any loss too. Real-time priority alone moved the wait to the generator, which was then late by up to 2 ms at the p99.
+The network now has that priority and cores of its own.
+
+**Cubic's window was too small at 2 ms too.** We had reckoned with twelve packets, by the usual formula. But a window grows only while it is full, and every loss cuts it, so a stream that is mostly thin ends with three to seven. Up to 72 KB of a payroll then waited in the kernel.
+BBR is now used from a round trip of 1 ms, and not 6. Its windows were 26 to 206 packets. Below 1 ms, four packets carry a burst, and BBR is untried.
+With a punctual network, the safe tier's p99 was 16 to 18 ms in four loads with cubic, and 14 to 18 in six with BBR.
+
+**What failed.** Sending every write both ways at once took 3.0 packets for a transfer, and not 2.2. It gave 97.3 and 93.7, on the late network. Restarting BBR every 0.5 s changed nothing at 30 ms.
+
+**The simulator** loses whole messages, which is harsher than TCP, but it has no sockets. So the spare is tested by a property test of its stream, and on real sockets in `net/tests/lossy.rs`.
+
 ## What is left
 
 A process for each replica gets no spare, since it has thousands of thin connections. Forty machines would get spares on all theirs, which is not measured. Gateways' HTTP connections get none of this.
