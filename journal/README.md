@@ -103,7 +103,7 @@ in the repository.
 | [echo-everywhere](echo-everywhere.md) | A hub polls by the echo on forty machines, every read uses it, and a lone reader does not wait |
 | [declines-on-a-tick](declines-on-a-tick.md) | On a few shared servers the roll was called on a tick of 5 ms, until a hub replaced that |
 | [roll-call-hub](roll-call-hub.md) | One leader polls all the others for every wallet that is short, so a roll call's cost is linear in the shards |
-| [lost-packets](lost-packets.md) | On a lossy path, servers get a spare connection too, and a long one gets BBR |
+| [lost-packets](lost-packets.md) | On a lossy path, servers get a spare connection too, and from a round trip of 1 ms it gets BBR |
 | [home-regions](home-regions.md) | A short list of zones gives each shard a home, and its leader goes to whichever seat is there |
 | [declining-at-once](declining-at-once.md) | A caller may give up the roll call, and await only what it names |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |

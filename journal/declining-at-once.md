@@ -28,6 +28,10 @@ These are single runs of `compare/loss.py` without loss: five servers, ten shard
 
 By default the `national` mix had 99.8% and 16 ms, and `wallet` at a round trip of 30 ms had 100% and 105 ms, beside 68 ms for fast payments. Neither has a figure with the option, for the reason below.
 
+With one shard of four down, on a busy machine with `dev --rtt 2ms`, Python's client sent 500 such overdrafts in turns with fast payments. Their medians were 5.9 and 5.8 ms, as with all shards up. Their p99s were 17 and 13 ms, and 12 each with all up.
+
+Three planted bugs show that the simulator notices a payment of this kind that waits for every shard, gives up its funding, or is rejected for reserved money.
+
 ## What failed
 
 `bench --no-wait-for-funds` first gave the option to onward spends too, and had each name its funding. In two of three runs 6 and 12 such spends were rejected, which `bench` called wrong. A smaller run showed why. A wallet had 50 final and 3 pending, from two chains. The instant spend of 3 took final money, as any does, so the fast spend of 50 found 47 and pending value that it had not named.
