@@ -4,7 +4,8 @@
 Run the same command on every machine, each with its own `--me`. The first load machine founds the
 cluster and prints the results. It hands out the secrets unencrypted, so use a trusted network.
 A cell has the percentage on time, and then the median and p99 in ms. Each phase also says when
-the machines finished it, and what they did meanwhile.
+the machines finished it, and what they did meanwhile. With `--grow` or `--kill`, the first load
+is offered again while that happens. A cluster that has grown then gets every load once more.
 """
 
 import argparse
@@ -18,6 +19,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TextIO
 
@@ -26,8 +28,11 @@ from harness import Result, words
 from machine_use import Meter, describe_phase
 
 MEETING_PORT, ECHO_PORT = 7398, 7399
+FAILURES = ("refused", "shed", "timed_out")
 WARMUP_S, IDLE_ECHO_S, PATIENCE_S, REST_MAX_S = 3, 2, 120, 30
 READ_S_PER_MILLION_WALLETS = 0.25
+# An event begins so far into its load, and after growth the leaders need a while to spread.
+EVENT_AFTER_S, SETTLING_S = 3, 20
 
 
 class Meeting:
@@ -77,6 +82,10 @@ class Meeting:
         return float(self.tell(time.time() + seconds_ahead))
 
 
+def hosts_of(servers: list[str]) -> list[str]:
+    return [it.split("@")[0] for it in servers]
+
+
 def cell(it: Result) -> str:
     return f"{100 * it['on_time']:.1f} {it['p50_ms']:.1f}/{it['p99_ms']:.0f}"
 
@@ -94,6 +103,7 @@ def echo_cells(echoes: list[Result]) -> str:
 class Machine:
     def __init__(self, args: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         self.args, self.stack, self.is_load = args, stack, args.me in args.loads
+        self.is_new = args.me in hosts_of(args.grow)
         self.meeting = Meeting(args.me, args.loads + args.hosts)
         other = socket.gethostbyname((args.hosts if self.is_load else args.loads)[0])
         route = json.loads(subprocess.check_output(["ip", "-json", "route", "get", other]))
@@ -148,22 +158,29 @@ class Machine:
         if echoes:
             print("  idle echo", echo_cells([echoes[host] for host in self.args.loads]))
 
-    def found(self) -> None:
-        if self.meeting.is_first:
-            self.run("init", *self.args.servers, *shlex.split(self.args.init))
+    def hand_out_files(self, is_wanted: bool) -> None:
         paths = [
             path for path in [Path("cluster.toml"), *Path("secrets").rglob("*")] if path.is_file()
         ]
         for name, text in self.meeting.tell({str(it): it.read_text() for it in paths}).items():
-            Path(name).parent.mkdir(parents=True, exist_ok=True)
-            Path(name).write_text(text)
+            if is_wanted and not self.meeting.is_first:
+                Path(name).parent.mkdir(parents=True, exist_ok=True)
+                Path(name).write_text(text)
+
+    def up(self, *flags: str) -> None:
+        self.server = self.start("up", "--machine", self.args.me, "--dir", "data", *flags, out="up")
+
+    def found(self) -> None:
+        if self.meeting.is_first:
+            self.run("init", *self.args.servers, *shlex.split(self.args.init))
+        self.hand_out_files(True)
         token = Path("secrets/root.token").read_text().strip()
         os.environ.update(
             TOLLGATE_CLUSTER="cluster.toml", TOLLGATE_CA="secrets/ca.pem", TOLLGATE_TOKEN=token
         )
         meter = self.meter()
-        if not self.is_load:
-            self.start("up", "--machine", self.args.me, "--dir", "data", "--found", out="up")
+        if not self.is_load and not self.is_new:
+            self.up("--found")
         deadline = time.monotonic() + PATIENCE_S
         while self.meeting.is_first and self.start("status", "--check", out="status").wait():
             if time.monotonic() > deadline:
@@ -180,17 +197,53 @@ class Machine:
         self.meeting.moment(0)
         self.end_phase("opening", use if self.is_load else meter.read())
 
-    def offer(self, name: str, flags: list[str], rest_s: float) -> None:
-        at, seconds = self.meeting.moment(rest_s), self.args.seconds
+    def grow(self) -> None:
+        began = time.monotonic()
+        if self.meeting.is_first:
+            self.run("reshard", "--shards", self.args.grow_to)
+            print(f"  resharded in {time.monotonic() - began:.1f} s")
+            expand = self.start("expand", *self.args.grow, out="expand")
+            last = f"up --machine {hosts_of(self.args.grow)[-1]}"
+            while last not in Path("expand.out").read_text() and expand.poll() is None:
+                time.sleep(0.1)
+        self.hand_out_files(self.is_new)
+        if self.is_new:
+            self.up()
+        if self.meeting.is_first:
+            self.finish(expand, "expand")
+            print(f"  grown in {time.monotonic() - began:.1f} s")
+
+    def kill(self) -> None:
+        if self.args.me == self.args.kill:
+            self.server.kill()
+
+    def offer_each(self, name: str, first_rest_s: float) -> None:
+        for number, flags in enumerate(self.args.bench):
+            self.offer(f"{name}-{number}", flags, self.args.seconds, 0 if number else first_rest_s)
+
+    def offer(
+        self,
+        name: str,
+        flags: str,
+        seconds: int,
+        rest_s: float = 0,
+        event: Callable[[], None] | None = None,
+    ) -> None:
+        # `bench` reads its wallets in that time.
+        rest_s = 3 + max(rest_s, self.args.wallets / 1e6 * READ_S_PER_MILLION_WALLETS)
+        at = self.meeting.moment(min(REST_MAX_S, rest_s))
         if self.is_load:
             echo = self.start(*self.echo(at + WARMUP_S, seconds), out="echo")
             times = ["--start-at", at, "--warmup", WARMUP_S, "--duration", seconds]
             history = ["--history", "history.jsonl"] if self.args.check else []
-            more = ["--skip-setup", "--out", "part", *times, *history, *flags]
+            more = ["--skip-setup", "--out", "part", *times, *history, *shlex.split(flags)]
             bench = self.start(*self.bench(), *more, out="bench")
         time.sleep(max(0, at + WARMUP_S - time.time()))
         meter = self.meter()
-        time.sleep(seconds)
+        if event:
+            time.sleep(EVENT_AFTER_S)
+            event()
+        time.sleep(max(0, at + WARMUP_S + seconds - time.time()))
         use, own = meter.read(), {}
         if self.is_load:
             self.finish(bench, "bench")
@@ -212,6 +265,9 @@ class Machine:
         stall = max(it["longest_stall_ms"] for it in report["shards"])
         echo = echo_cells([results[host]["echo"] for host in self.args.loads])
         print(f"  held {report['held_in_full']}, stall {stall:.0f} ms, echo {echo}")
+        outcomes = [it["outcomes"] for it in report["timeline"]]
+        failures = {key: sum(it[key] for it in outcomes) for key in FAILURES}
+        print(f"  failures {failures}, reverted {report['reverts']['count']}")
 
 
 def keep_logs(folder: Path, out: Path) -> None:
@@ -235,8 +291,12 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--network", choices=["near", "far"], default="near")
     parser.add_argument("--check", action="store_true", help="record and check each history")
+    parser.add_argument("--grow", nargs="+", default=[], metavar="HOST[@ZONE]", help="to add")
+    parser.add_argument("--grow-to", type=int, default=20, metavar="SHARDS")
+    parser.add_argument("--grow-seconds", type=int, default=200, help="of the load meanwhile")
+    parser.add_argument("--kill", metavar="HOST", help="whose server dies at the end")
     args = parser.parse_args()
-    args.tollgate, args.hosts = args.tollgate.resolve(), [it.split("@")[0] for it in args.servers]
+    args.tollgate, args.hosts = args.tollgate.resolve(), hosts_of(args.servers + args.grow)
     os.umask(0o077)
     with contextlib.ExitStack() as stack:
         folder = tempfile.TemporaryDirectory(dir=args.dir, ignore_cleanup_errors=True)
@@ -246,11 +306,15 @@ def main() -> None:
         machine.measure_idle()
         machine.found()
         machine.open_wallets()
-        # `bench` reads its wallets in that time, and at first the servers save their snapshots.
-        for number, flags in enumerate(args.bench):
-            each = READ_S_PER_MILLION_WALLETS if number else REST_S_PER_MILLION_WALLETS
-            rest_s = min(REST_MAX_S, 3 + args.wallets / 1e6 * each)
-            machine.offer(f"load-{number}", shlex.split(flags), rest_s)
+        # At first the servers save their snapshots.
+        machine.offer_each("load", args.wallets / 1e6 * REST_S_PER_MILLION_WALLETS)
+        if args.grow:
+            machine.offer("growing", args.bench[0], args.grow_seconds, event=machine.grow)
+            # The numbers of `bench`'s wallets depend on the number of shards.
+            machine.open_wallets()
+            machine.offer_each("grown", SETTLING_S)
+        if args.kill:
+            machine.offer("killing", args.bench[0], args.seconds, event=machine.kill)
         machine.meeting.moment(0)
 
 
