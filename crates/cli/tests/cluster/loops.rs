@@ -51,11 +51,11 @@ async fn each_server_comes_back_with_another_number_of_loops_and_nothing_is_lost
 async fn init_fits_the_shards_to_the_cores() {
     let dir = TempDir::new().unwrap();
     let cases = [
-        ("--shards auto --cores 8", 0, "15 shards of 5 replicas on 5 machines"),
+        ("--shards auto --cores 8", 0, "5 shards of 5 replicas on 5 machines"),
         ("--shards auto --cores 1", 0, "5 shards of 5"),
-        ("--shards auto --cores 16", 0, "--memory 6GiB"),
-        ("--shards auto --cores 8 --families 64", 0, "8 shards of 5"),
-        ("--cores 8", 0, "15 shards of 5"),
+        ("--shards auto --cores 48", 0, "--memory 6GiB"),
+        ("--shards auto --cores 24 --families 64", 0, "8 shards of 5"),
+        ("--cores 24", 0, "15 shards of 5"),
         ("--shards 4 --cores 8", 1, "only for --shards auto"),
         ("--shards 0", 2, "from 1 to"),
         ("--shards many", 2, "a number, or auto"),
