@@ -59,7 +59,6 @@ mod payees;
 mod pending;
 mod pipeline;
 mod pool;
-mod queueing;
 pub mod router;
 pub mod runs;
 mod shard;

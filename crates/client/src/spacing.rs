@@ -3,13 +3,11 @@
 //! A call leaves at once, unless the connection is crowded: several writes are under way, and the
 //! server has answered none of them. Then writes are spaced, which costs each call a fraction of
 //! the round trip, and saves both machines most of their packets. The gap grows while packets
-//! [wait in queues](crate::queueing).
+//! [wait in queues](tollgate_wire::queueing).
 
 use std::time::{Duration, Instant};
 
-use tollgate_wire::tcp;
-
-use crate::queueing::QueueWatch;
+use tollgate_wire::{queueing::QueueWatch, tcp};
 
 /// How many unanswered writes are a crowd, and the least time between two writes then. A distant server gets more.
 const CROWD: usize = 3;

@@ -19,6 +19,7 @@ mod homes;
 pub mod loss;
 mod needs;
 mod outage;
+pub mod queueing;
 mod reach;
 mod recovery;
 mod reply;

@@ -1,11 +1,17 @@
 //! Spaces the small writes of a connection to a distant machine, by [its round trip](tcp::write_gap).
 //! A busy loop spaces its answers to nearer clients too, since those are most of its writes.
 //!
+//! Between servers, a busy connection's writes are also spaced while its packets [wait in queues](tollgate_wire::queueing).
+//! Then only an acknowledgment leaves at once, and all else rides with those, so a commit waits for one gap at most.
+//!
 //! A write that follows a pause is never delayed, so a caller who waits for each answer loses nothing.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
-use tollgate_wire::{Buffer, tcp};
+use tollgate_wire::{Buffer, queueing::QueueWatch, tcp};
 
 /// On a shorter path, the gap would be too short to save packets.
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(6);
@@ -14,6 +20,8 @@ const SPARING_GAPS_PER_TRIP: u32 = 4;
 const SPARING_GAP_MAX: Duration = Duration::from_micros(500);
 /// So much is written at once, since it fills packets by itself.
 const BULK_BYTES: u64 = 32 << 10;
+/// A connection with another server is busy if it would be written to so often in a span of its watch.
+const BUSY_WRITES: u32 = 14;
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -22,9 +30,13 @@ pub struct Spacing {
     round_trip: Duration,
     is_sparing: bool,
     measure_at: Option<Instant>,
-    /// Where in the stream the last write ended, and when the next may be.
+    queues: QueueWatch<BUSY_WRITES>,
+    /// Where the stream ended when they were last watched.
+    watched: u64,
+    is_hurried: bool,
+    /// Where in the stream the last write ended, and when it was.
     written: u64,
-    next_at: Option<Instant>,
+    written_at: Option<Instant>,
 }
 
 impl Spacing {
@@ -43,17 +55,40 @@ impl Spacing {
         self.is_sparing = is_sparing;
     }
 
+    /// To be called before each [`hold`](Self::hold). A write that is held back counts too, or the gap would end itself.
+    pub fn watch_queues(
+        &mut self,
+        now: Instant,
+        output: &Buffer,
+        delay: impl FnOnce() -> Duration,
+    ) {
+        if mem::replace(&mut self.watched, end_of(output)) < self.watched {
+            self.queues.note_write(now, delay);
+        }
+    }
+
+    /// The next write does not wait because of the queues.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
     /// Until when what is new in `output` must wait. If it need not, it counts as written.
     pub fn hold(&mut self, now: Instant, output: &Buffer) -> Option<Instant> {
-        let end = output.offset() + output.len() as u64;
+        let end = Some(end_of(output)).filter(|&end| end > self.written)?;
         let sparing_gap = || (self.round_trip / SPARING_GAPS_PER_TRIP).min(SPARING_GAP_MAX);
-        let gap = self.gap.max(self.is_sparing.then(sparing_gap)).filter(|_| end > self.written)?;
-        if self.next_at > Some(now) && end - self.written < BULK_BYTES {
-            return self.next_at;
+        let queue_gap = (!self.is_hurried).then(|| self.queues.gap());
+        let gap = self.gap.max(queue_gap).max(self.is_sparing.then(sparing_gap));
+        let due = self.written_at.zip(gap).map(|(at, gap)| at + gap);
+        if due > Some(now) && end - self.written < BULK_BYTES {
+            return due;
         }
-        (self.written, self.next_at) = (end, Some(now + gap));
+        (self.written, self.written_at, self.is_hurried) = (end, Some(now), false);
         None
     }
+}
+
+fn end_of(output: &Buffer) -> u64 {
+    output.offset() + output.len() as u64
 }
 
 #[cfg(test)]
@@ -88,6 +123,29 @@ mod tests {
             (second.unwrap() - now).as_micros()
         };
         assert_eq!([100, 2_000, 5_000, 30_000].map(gap_us), [25, 500, 500, 1_000]);
+    }
+
+    /// How many writes the last of 200 ms take, with a frame in each so many µs, of which some may be pressing.
+    fn writes_in_queues(apart_us: u32, delay_ms: u64, pressing_every: u32) -> usize {
+        let (start, mut spacing, mut output) =
+            (tollgate_wire::clock::now(), Spacing::default(), Buffer::default());
+        let is_written = |step: &u32| {
+            let now = start + Duration::from_micros(apart_us.into()) * *step;
+            output.extend(b"frame");
+            if step.is_multiple_of(pressing_every) {
+                spacing.hurry();
+            }
+            spacing.watch_queues(now, &output, || Duration::from_millis(delay_ms));
+            spacing.hold(now, &output).is_none() && *step * apart_us >= 100_000
+        };
+        (0..200_000 / apart_us).filter(is_written).count()
+    }
+
+    #[test]
+    fn in_queues_a_busy_connection_waits_for_a_gap_or_an_acknowledgment() {
+        let cases = [(200, 1, 0), (200, 9, 0), (200, 9, 5), (1_600, 9, 0)];
+        let counts = cases.map(|(apart, delay, every)| writes_in_queues(apart, delay, every));
+        assert_eq!(counts, [500, 50, 100, 62]);
     }
 
     #[test]

@@ -8,24 +8,23 @@ use std::time::{Duration, Instant};
 
 /// How often the kernel is asked. A payroll's burst lasts for about ten of these.
 const SPAN: Duration = Duration::from_millis(20);
-/// With fewer writes in a span, the kernel mostly times the other end's delayed acknowledgments.
-const BUSY_WRITES: u32 = 7;
 /// Even a busy socket's acknowledgments wait about so long for a write to ride with.
 const USUAL_DELAY: Duration = Duration::from_millis(1);
 /// A socket whose writes are so far apart must still count as busy.
 const GAP_MAX: Duration = Duration::from_millis(2);
 
-/// What one socket knows of the queues on its path.
+/// What one socket knows of the queues on its path. It must have `BUSY_WRITES` in a span, since
+/// with few the kernel mostly times the other end's delayed acknowledgments.
 #[derive(Default)]
-pub(crate) struct QueueWatch {
+pub struct QueueWatch<const BUSY_WRITES: u32 = 7> {
     /// Since when writes have been counted, and how many there were.
     since: Option<Instant>,
     writes: u32,
     gap: Duration,
 }
 
-impl QueueWatch {
-    /// To be called with each write. Now and then it asks for the socket's [delay](tollgate_wire::tcp::queueing).
+impl<const BUSY_WRITES: u32> QueueWatch<BUSY_WRITES> {
+    /// To be called with each write. Now and then it asks for the socket's [delay](crate::tcp::queueing).
     pub fn note_write(&mut self, now: Instant, queueing: impl FnOnce() -> Duration) {
         self.writes += 1;
         let time = now - *self.since.get_or_insert(now);
@@ -48,7 +47,7 @@ mod tests {
 
     /// The gap after each stretch of 100 ms, which has its writes' distance and its queueing, in µs.
     fn gaps_us<const N: usize>(stretches: [(u64, u64); N]) -> [u128; N] {
-        let (mut now, mut watch) = (Instant::now(), QueueWatch::default());
+        let (mut now, mut watch) = (Instant::now(), <QueueWatch>::default());
         stretches.map(|(apart_us, queueing_us)| {
             for _ in 0..100_000 / apart_us {
                 now += Duration::from_micros(apart_us);
