@@ -15,6 +15,9 @@ use crate::{Exit, MEMORY_BYTES_MIN, event_loop::EventLoop};
 
 /// What a machine keeps for the kernel and the gateway, before its loops get half of the rest.
 const CORES_KEPT: usize = 2;
+const CORES_PER_PLANNED_LOOP: usize = 8;
+/// A loop that has so many to itself may [spin](crate::net) on one long before it is saturated.
+const CORES_PER_HASTY_LOOP: usize = 4;
 /// One loop is saturated by about twice so many replicas, so even a small machine gets another for them.
 const REPLICAS_PER_LOOP_MAX: usize = 32;
 
@@ -30,6 +33,14 @@ pub fn cores() -> usize {
 pub fn most(cores: usize, servers: usize) -> u8 {
     let loops = cores.saturating_sub(CORES_KEPT) / 2 / servers.max(1);
     loops.clamp(1, LoopId::COUNT_MAX.into()) as u8
+}
+
+/// How many loops a new cluster is planned for, on separate machines of so many `cores`.
+///
+/// Three loops on 8 cores sent twice the packets of one, and were twice as slow. They do carry more, but
+/// shards can be doubled once that is needed, and never halved. See `journal/queueing.md`.
+pub fn planned(cores: usize) -> u8 {
+    (cores / CORES_PER_PLANNED_LOOP).clamp(1, LoopId::COUNT_MAX.into()) as u8
 }
 
 /// The most loops that a budget allows. Each one's connections may hold as much as the least budget is for.
@@ -64,6 +75,11 @@ pub(crate) fn divide_cores(cluster: &Cluster, loops: u8) -> bool {
     let servers = servers_here(cluster);
     // A log's thread runs for under half of the time.
     loops > 1 && tollgate_storage::divide_cores(servers * usize::from(loops) + servers.div_ceil(2))
+}
+
+/// Whether so many `loops` leave most of the server's cores idle.
+pub(crate) fn has_cores_to_spare(cluster: &Cluster, loops: u8) -> bool {
+    !cluster.dev && cores() >= CORES_PER_HASTY_LOOP * usize::from(loops)
 }
 
 /// Whether a core is likely to be idle beside a lone loop, its log and its archives.

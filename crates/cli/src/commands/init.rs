@@ -23,7 +23,7 @@ pub struct Args {
     /// Each as [NAME=]HOST[:GATEWAY_PORT][@ZONE]. Without a zone, a machine is one of its own
     #[arg(required = true, value_name = "MACHINE")]
     machines: Vec<MachineSpec>,
-    /// How many shards, or `auto` for one on each event loop that the machines' cores allow. `tollgate reshard`
+    /// How many shards, or `auto` for one on each machine for every 8 of its cores. `tollgate reshard`
     /// can double them later
     #[arg(long, default_value = "auto", value_name = "COUNT|auto", value_parser = sizing::parse_possible)]
     shards: Shards,
@@ -123,7 +123,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let shards = match (&backup, args.shards) {
         (Some(backup), _) => backup.shard_count(),
         (None, Shards::Count(count)) => count,
-        (None, Shards::Auto) => sizing::fit(machines.len(), loops::most(cores, 1), &settings),
+        (None, Shards::Auto) => sizing::fit(machines.len(), loops::planned(cores), &settings),
     };
     let shards =
         placement::place(&machines, &settings.homes, shards, args.replicas, args.base_port)?;
