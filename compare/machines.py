@@ -310,7 +310,8 @@ def main() -> None:
         machine.offer_each("load", args.wallets / 1e6 * REST_S_PER_MILLION_WALLETS)
         if args.grow:
             machine.offer("growing", args.bench[0], args.grow_seconds, event=machine.grow)
-            # The numbers of `bench`'s wallets depend on the number of shards.
+            # Each wallet's role depends on the shards, so every check must have ended first.
+            machine.meeting.moment(0)
             machine.open_wallets()
             machine.offer_each("grown", SETTLING_S)
         if args.kill:
