@@ -21,7 +21,7 @@ A notice names only a wallet and a shard. So it costs one insertion, and need no
 
 **It is right only while leaders stay and answer.** A whole version would also need these:
 
-- A waiver at third shards for a silent payee. Here a fast payment to a dead shard goes unanswered, and an instant one is held for 10 s. Today both are acknowledged.
+- A waiver at third shards for a silent payee. Here a payment to a dead shard waits for a timeout, and is then told of without a notice.
 - The payee's term and sweep in the payer's answer, for the client to compare with those of its notice.
 - Feeds, lookups, resends and groups that wait for a notice too. The load tells of no payment in those ways.
 - A limit on the notices that a token may leave, a gate on the version, and a way to serve released native clients, which send none.
