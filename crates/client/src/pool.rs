@@ -334,6 +334,8 @@ impl Pool {
             if let Some(probe) = probe.filter(|&probe| probe != key) {
                 self.remove(probe);
             }
+            // A connection with a stream is closed with it, so no other stream may count on it as its probe.
+            self.take_probe(self.connections[key].connection.dialled(), key);
             *self.stream_mut(node) =
                 Stream::Open(key, self.connections[key].connection.open(target));
             self.to_write.mark_ready(key);
@@ -376,11 +378,15 @@ impl Pool {
     fn fail(&mut self, key: Key, loss: &Loss) {
         let connection = self.remove(key);
         connection.nodes().for_each(|node| self.mark_lost(node, loss.clone()));
-        if let Stream::Waiting(waiting) = self.stream_mut(connection.dialled())
-            && waiting.probe.take_if(|probe| *probe == key).is_some()
-        {
+        if self.take_probe(connection.dialled(), key) {
             self.lose(connection.dialled(), loss.clone());
         }
+    }
+
+    /// Says whether `key` was the probe of the stream to `node`.
+    fn take_probe(&mut self, node: Node, key: Key) -> bool {
+        let Stream::Waiting(waiting) = self.stream_mut(node) else { return false };
+        waiting.probe.take_if(|probe| *probe == key).is_some()
     }
 
     fn remove(&mut self, key: Key) -> Connection {

@@ -27,6 +27,8 @@ const SHARDS: ShardId = 64;
 struct State {
     is_shared: bool,
     more_loops: u8,
+    /// Its loops share out more shards than the client knows of, as they do just after a doubling.
+    doublings: u8,
     /// The ports of these shards accept connections, as the kernel does, but nothing is read.
     paused: HashSet<ShardId>,
     /// These answer nothing.
@@ -118,8 +120,9 @@ async fn serve(
     while socket.read_buf(&mut input).await? > 0 {
         {
             let (mut rest, mut state) = (&input[..], state.lock().unwrap());
+            let shards = SHARDS << state.doublings;
             let event_loop =
-                LoopId::all(1 + state.more_loops).find(|it| it.serves(dialled, SHARDS)).unwrap();
+                LoopId::all(1 + state.more_loops).find(|it| it.serves(dialled, shards)).unwrap();
             if !greeted && frame::decode::<Hello>(&mut rest, CALL_BYTES_MAX).unwrap().is_some() {
                 greeted = true;
                 let accepted = Accepted { epoch: 1, shared: state.is_shared.then_some(event_loop) };
@@ -130,7 +133,7 @@ async fn serve(
                 match frame {
                     ClientFrame::Open(stream, Node { shard, .. }) => {
                         assert!(state.is_shared || shard == dialled);
-                        assert!(event_loop.serves(shard, SHARDS));
+                        assert!(event_loop.serves(shard, shards));
                         state.used += usize::from(streams.is_empty());
                         streams.insert(stream, shard);
                     }
@@ -240,6 +243,24 @@ async fn paused_processes_do_not_hold_up_their_neighbours() {
             assert!(results.iter().all(Result::is_ok), "{results:?}");
         }
     }
+}
+
+/// Bug 520. The probe for shard 41 reaches a loop that seems to serve only shard 1, and is closed with that stream.
+#[tokio::test]
+async fn a_probe_may_be_taken_over_and_closed_while_its_stream_still_waits() {
+    let servers = Servers::start(true).await;
+    servers.with(|state| {
+        (state.more_loops, state.doublings) = (1, 1);
+        (state.paused, state.stopped) = ([40].into(), [1].into());
+    });
+    let client = servers.client();
+    let neighbour = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert_lost(ask(&client, 1).await, "has stopped");
+    };
+    let (paused, ..) = tokio::join!(ask(&client, 40), ask(&client, 41), neighbour);
+    assert_lost(paused, "does not answer");
+    client.ping(41).await.unwrap();
 }
 
 #[tokio::test]
