@@ -118,6 +118,7 @@ and a retention forgets the balances from which the kept events would have to be
 **Events that are missing at the end of a file look like events that never happened.** A stream that was saved whole, and one whose last events a script has dropped, can be the same bytes. `recover` must take the first. Tollgate's own filters therefore [say that they filter](recovery.md), and an earlier release's streams have no runs to lose.
 
 **Escrow whose end is lost must be ended anew.** Let a backup have a debit, and let nothing later survive. The payment may have been credited, or its payee may have closed and sent it back. Both leave the same backup, and the escrow cannot stay for ever, since its channel waits behind it. `recover` names it, and the operator's end of the recovery lets it go on from that true earlier state.
+A debit at the end of a saved stream is treated so too. A store's is [refused](recovery.md#a-payment-whose-end-is-lost) instead, since its shards end seconds apart, where a stream's normally end together.
 
 **An earlier release's export does not tell every request.** A capture that takes all that is left, or that fails, leaves the same rows with either `keep`. A reference with the character ESC leaves the same cell as one with the six characters `\u{1b}`. So `recover` names those transfers and applies nothing, until it gets a stream or `--guess`.
 No file of that release has a rejected hold's lifetime, so the recovered hold answers a resend with any. One with another lifetime got a conflict before, and now gets the rejection.

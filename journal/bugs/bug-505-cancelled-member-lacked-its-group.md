@@ -10,4 +10,6 @@
 
 **What is left, with no fix.** A cancel may come before the shard has seen the group, or after it has refused the group without keeping a place, or to a later leader. Its event is then committed while nobody knows of a group, and events never change. The other members name it in `caused_by`. A second event for the same ID would break the promise that an ID is decided once. A new call that cancels a whole group could name it, but would not mend a lone cancel, and was not built.
 
+It gives no wrong answer. A resent group takes such a member for cancelled by its ID, with or without `group`, and is rejected. `recover` joins only accepted members, so it brings each rejection back by itself.
+
 **Test.** `test_a_member_that_is_cancelled_while_its_group_waits_names_that_group`.

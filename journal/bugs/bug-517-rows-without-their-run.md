@@ -17,3 +17,5 @@ A backup may be restored with no events at all, so it must be right by itself. I
 | Try again after any revision | A cluster that pays runs all the time would get no backup |
 
 **Tests.** `a_payroll_is_paid_once_although_the_clock_of_its_runs_shard_was_ahead` and `a_backup_has_the_run_of_each_row_that_it_has`.
+
+**What is left.** A restore from a store needs its `recover`, as its escrow does. A hold's reference is what names its run, so a payment that somebody took from such a hold by hand becomes a row of that run.
