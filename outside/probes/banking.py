@@ -52,6 +52,7 @@ class Bank:
     def order(self, path: str, *members: dict, rival: tuple | None = None) -> None:
         """`rival` is a path and a body, which are sent at the same time."""
         body = {"atomic": True, "transfers": members} if path.endswith("batch") else members[0]
+        sent = time.monotonic()
         with ThreadPoolExecutor() as pool:
             said = list(pool.map(lambda call: decide(self.it, "POST", *call), filter(None, [(path, body), rival])))
         answers = [answer for each in said for answer in each.get("results", [each])]
@@ -60,7 +61,7 @@ class Bank:
             if "active" in (answer["status"], answer.get("hold_status")):
                 self.holds[answer["from"]].append(answer["id"])
         members = {f"{member.get('from') or member['to']}:{member['key']}": member for member in members}
-        self.orders.append({"members": members, "answers": answers})
+        self.orders.append({"members": members, "answers": answers, "sent": sent, "answered": time.monotonic()})
 
     def hold(self, wallet: int, amount: int) -> dict:
         return {"key": new_key(), "from": wallet, "amount": amount}

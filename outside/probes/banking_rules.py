@@ -1,5 +1,6 @@
 """The rules for the record of banking.py."""
 
+import itertools
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -30,6 +31,11 @@ class Step:
     @property
     def free(self) -> int:
         return self.final - sum(self.holds.values())
+
+    @property
+    def spare(self) -> int:
+        """What a sweep may take."""
+        return self.free - max(0, self.bounds["min"])
 
 
 def replay(record: dict) -> Iterator[Step]:
@@ -121,10 +127,31 @@ def sweeps_use_no_overdraft(record: dict) -> None:
         assert not step.event.get("up_to") or step.free >= 0, step
 
 
+def short_sweeps(record: dict) -> Iterator[tuple[Step, int, list[Step]]]:
+    """Each with what had come too lately for it to be sure of, and the later credits that had been acknowledged."""
+    orders = {id: order for order in record["orders"] for id in order["members"]}
+    told = {answer["id"]: answer["status"] for order in record["orders"] for answer in order["answers"]}
+
+    def was_told(step: Step, statuses: set[str], sweep: Step) -> bool:
+        id = step.event.get("id")
+        return told.get(id) in statuses and orders[id]["answered"] < orders[sweep.event["id"]]["sent"]
+
+    for _, steps in itertools.groupby(replay(record), lambda step: step.wallet):
+        for index, sweep in enumerate(steps := list(steps)):
+            if sweep.event.get("debit") != sweep.wallet or sweep.event["amount"] >= sweep.event.get("requested", 0):
+                continue
+            unsure = 0
+            for step, earlier in itertools.pairwise(reversed(steps[:index])):
+                if step.event["type"] == "credited" and was_told(step, {"completed"}, sweep):
+                    break
+                unsure += max(0, step.spare - earlier.spare)
+            credits = (step for step in steps[index:] if step.event["type"] == "credited")
+            yield sweep, unsure, [step for step in credits if was_told(step, {"debited", "completed"}, sweep)]
+
+
 def sweeps_take_all_they_can(record: dict) -> None:
-    for step in spends(record):
-        if step.event.get("up_to") and step.event["amount"] < record["outcomes"][step.event["id"]]["requested"]:
-            assert step.free == max(0, step.bounds["min"]), step
+    for sweep, unsure, overlooked in short_sweeps(record):
+        assert sweep.spare <= unsure and not overlooked, (sweep, unsure, overlooked)
 
 
 def group_debits(record: dict) -> dict[str, list[dict]]:
@@ -233,8 +260,16 @@ def a_sweep_overdraws_by_one(record: dict) -> None:
 
 
 @RULES.forges(sweeps_take_all_they_can)
-def a_sweep_leaves_one(record: dict) -> None:
-    next(step for step in spends(record) if step.event.get("up_to")).event["amount"] -= 1
+def a_sweep_leaves_one_too_many(record: dict) -> None:
+    sweep, unsure, _ = next(short_sweeps(record))
+    sweep.event["amount"] -= unsure - sweep.spare + 1
+
+
+@RULES.forges(sweeps_take_all_they_can)
+def a_sweep_does_not_await_acknowledged_money(record: dict) -> None:
+    sweep, *_ = next(short_sweeps(record))
+    credit = record["books"][sweep.wallet]["events"][0]
+    record["books"][sweep.wallet]["events"].append(credit)
 
 
 @RULES.forges(groups_are_one_step)

@@ -137,8 +137,8 @@ class Caller:
     def heal(self):
         self.cluster.heal()
         deadline = time.monotonic() + RECOVERY_LIMIT_S
-        while self.run("status", "--check"):
-            assert time.monotonic() < deadline, "the cluster did not recover"
+        while (status := self.cluster.operate("status", "--check")).returncode:
+            assert time.monotonic() < deadline, f"the cluster did not recover:\n{status.stdout}{status.stderr}"
             time.sleep(0.2)
         self.wait_for_gateway(0)
 

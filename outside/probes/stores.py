@@ -5,6 +5,7 @@ import csv
 import http.client
 import itertools
 import random
+import re
 import shutil
 import socket
 import threading
@@ -247,7 +248,7 @@ def fetch_with_damage(archive: Archive) -> Iterator[dict]:
     books, chain = ([name for name in store.objects if kind in name] for kind in ("/books/", "/events/"))
     names = [books[-1], chain[0], chain[-1]]
     if listings := [content for name, content in store.objects.items() if name.endswith("files.csv")]:
-        folder = next(csv.DictReader(listings[0].decode().splitlines()))["file"].split("/")[-2]
+        folder = re.search(r"\d{12}-\w{16}", listings[0].decode())[0]
         names += [name for name in store.objects if f"/history/{folder}/" in name]
     for name, fault in itertools.product(names, DAMAGES):
         store.fault, store.is_struck = fault, name.__eq__
@@ -269,7 +270,8 @@ def lose_every_disk(archive: Archive) -> None:
     found["earlier"] = {"at_ms": moment_ms} | archive.fetch(f"--at={moment_ms}")
     it.cluster.restore(archive.store.url, archive.key)
     it.heal()
-    assert (done := it.cluster.operate("recover", archive.store.url, archive.key)).returncode == 0, done
+    # It refuses a payment of the last seconds whose end is lost. The rules say which may be missing.
+    assert (done := it.cluster.operate("recover", archive.store.url, archive.key)).returncode in (0, 3), done
     it.cluster.end_recovery()
     RESTORED_RULES.judge(archive.record() | found, it.cluster.folder)
 
@@ -278,7 +280,7 @@ def shuffled(faults: list[str], rounds: int = 1) -> list[str]:
     return [fault for _ in range(rounds) for fault in random.sample(faults, len(faults))]
 
 
-@alone(f"{ROWS} D141", retention_s=RETENTION_S, is_slow=True, **SETUP)
+@alone(f"{ROWS} D141", retention_s=RETENTION_S, **SETUP)
 def old_answers_outlast_faults_of_the_store_and_the_loss_of_every_disk(it: Caller) -> None:
     keep_history(archive := Archive(it), shuffled(OUTAGES + DAMAGES), [4] if it.cluster.shared else [])
     lose_every_disk(archive)
