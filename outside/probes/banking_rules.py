@@ -268,8 +268,8 @@ def a_sweep_leaves_one_too_many(record: dict) -> None:
 @RULES.forges(sweeps_take_all_they_can)
 def a_sweep_does_not_await_acknowledged_money(record: dict) -> None:
     sweep, *_ = next(short_sweeps(record))
-    credit = record["books"][sweep.wallet]["events"][0]
-    record["books"][sweep.wallet]["events"].append(credit)
+    events = record["books"][sweep.wallet]["events"]
+    events.append(next(event for event in events if event["type"] == "credited"))
 
 
 @RULES.forges(groups_are_one_step)

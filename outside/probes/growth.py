@@ -7,22 +7,21 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from .banking import ROWS, trade_through
 from .caller import STEADY, Caller, alone, expect, until
-from .troubles import PAUSE_BEGINS, double, double_while_machines_die, kill_everything
+from .troubles import PAUSE_BEGINS, children_of, double, double_while_machines_die, kill, kill_everything
 
 
 def kill_machine(it: Caller) -> None:
-    random.choice(it.cluster.processes).kill()
+    kill([random.choice(it.cluster.processes)])
     time.sleep(1)
     it.cluster.heal()
 
 
 def pause_machine(it: Caller) -> None:
-    threads = Path(f"/proc/{random.choice(it.cluster.processes).child.pid}/task")
-    children = [int(pid) for path in threads.glob("*/children") for pid in path.read_text().split()]
+    children = max(map(children_of, random.sample(it.cluster.processes, 2)), key=len)
+    assert children
     for number, wait_s in ((signal.SIGSTOP, 2.5), (signal.SIGCONT, 0)):
         for pid in children:
             with contextlib.suppress(ProcessLookupError):
@@ -71,7 +70,7 @@ def five_shards_on_five_machines_grow_to_twenty_on_ten(it: Caller) -> None:
 
 @alone("D137", shards=2, machines=3)
 def a_doubling_is_refused_without_a_machine_and_happens_once(it: Caller) -> None:
-    it.cluster.processes[2].kill()
+    kill([it.cluster.processes[2]])
     assert it.run("reshard") == 3 and len(it.status()["shards"]) == 2
     it.heal()
     double(it, 4)

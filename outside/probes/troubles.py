@@ -1,14 +1,48 @@
 """What befalls a cluster while a probe's callers go on. Each returns once the cluster is whole again."""
 
+import contextlib
+import os
 import random
+import select
 import shutil
+import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from testbed.cluster import Process
 
 from .banking_rules import FAMILY_STEP
-from .caller import Caller, until
+from .caller import RECOVERY_LIMIT_S, Caller, until
 
 PAUSE_BEGINS = "pausing for a doubling"
+
+
+def children_of(process: Process) -> list[int]:
+    pids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"\nPPid:\t{process.child.pid}\n" in (path / "status").read_text():
+                pids.append(int(path.name))
+    return pids
+
+
+def kill(victims: list[Process], when: Callable[[], None] = lambda: None) -> None:
+    """The processes of an `up` die after it, and on a busy machine they hold their ports for seconds."""
+    children = []
+    for pid in (pid for victim in victims for pid in children_of(victim)):
+        with contextlib.suppress(ProcessLookupError):
+            children.append(os.pidfd_open(pid))
+    when()
+    for victim in victims:
+        victim.signal(signal.SIGKILL)
+    for victim in victims:
+        victim.kill()
+    for child in children:
+        (exits := select.poll()).register(child)
+        exits.poll(RECOVERY_LIMIT_S * 1000)
+        os.close(child)
 
 
 def strand_leader(it: Caller) -> None:
@@ -53,7 +87,7 @@ def wipe_leader(it: Caller) -> None:
 
 
 def kill_everything(it: Caller) -> None:
-    it.cluster.stop()
+    kill(it.cluster.processes)
     it.heal()
 
 
@@ -75,15 +109,16 @@ def double_while_machines_die(it: Caller, shard_count: int) -> None:
     def count_pauses() -> int:
         return sum(log.read_text(errors="replace").count(PAUSE_BEGINS) for log in logs)
 
+    def await_pause() -> None:
+        while count_pauses() == earlier and not command.done():
+            time.sleep(0.001)
+        time.sleep(random.choice([0, 0, random.uniform(0, 0.05)]))
+
     logs = list(it.cluster.folder.glob("**/*.log"))
     earlier, everybody = count_pauses(), it.cluster.processes
     with ThreadPoolExecutor() as pool:
         command = pool.submit(it.run, "reshard", f"--shards={shard_count}")
-        while count_pauses() == earlier and not command.done():
-            time.sleep(0.001)
-        time.sleep(random.choice([0, 0, random.uniform(0, 0.05)]))
-        for victim in random.choice([everybody[:1], [random.choice(everybody)], everybody]):
-            victim.kill()
+        kill(random.choice([everybody[:1], [random.choice(everybody)], everybody]), await_pause)
         time.sleep(0.5)
         it.cluster.heal()
     command.result()
