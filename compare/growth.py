@@ -34,7 +34,8 @@ class Site(Stage):
 
     def found(self) -> None:
         shape = ["--shards", 5, "--base-port", 17401, *map(spec, MACHINES[:5])]
-        run(self.binary, "init", *shape, cwd=self.dir)
+        # At the default pace, moving the history of the first climb takes many minutes.
+        run(self.binary, "init", *shape, "--set=copy_mib_per_s=256", cwd=self.dir)
         self.env = credentials(self.dir / "secrets")
         self.env["TOLLGATE_CLUSTER"] = str(self.dir / "cluster.toml")
         for name in MACHINES[:5]:

@@ -102,6 +102,15 @@ The changes were not timed apart, but the servers' logs show each step, in ms:
 
 **A wrong guess.** In the third run each replica had 10,000 more tables, as for 30 GB of history. That build linked them before the pause, but listed both folders in it to compare their inodes. We took that for free, and it doubled the time of the copying, to about 120 ms. Hence the note. With the note and 20,000 tables, a single run waited for 0.72 s. Copying took 55 to 80 ms, but loading took 430. In both runs with tables, a server also took 160 to 220 ms to stop. Neither delay is explained, so the pause is not yet shown to be the same for any history.
 
+**With TLS and a real history**, made by `--history`, there was one run of each size. The load was the same, and the command came in its second second.
+
+| history on each server | longest wait | until every class was 99% on time | failed or reverted |
+|---|--:|--:|--:|
+| 52 MiB | 0.89 s | 2 s | 0 |
+| 1,318 MiB | 0.56 s | 1 s | 0 |
+
+So 25 times the history made the pause no longer. That is still far less than the 30 GB that the empty tables stood for.
+
 **What still grows.** Each half checks its snapshot file, at 7 bytes a wallet, which is most of the loading. Holds, freezes and bounds are still halved on the loop. A server that was down at the decision, or crashes before the halves' first snapshots, decodes both, so a doubling still demands the memory for twice the wallets.
 
 **The check of the disk** left out the table of events that is not full, which one half must copy, and the runs of the index. With hundreds of small shards those were most of the need, so a doubling could fill the disk.
@@ -110,4 +119,7 @@ The changes were not timed apart, but the servers' logs show each step, in ms:
 
 `five_shards_on_five_machines_become_twenty_on_ten_under_load_and_faults` does that with kills and a lost disk, and checks the record of its clients at each stage.
 
-**The higher rate has not been measured.** `compare/growth.py` pins each machine to its own cores for it. Two runs on 32 cores were cut off after 190 s, and their output was lost. On four shared cores, with a million wallets and 3,000 transfers a second, growing took 37 s, the longest wait was 0.36 s, and nothing failed or was reverted. That rate was held neither before nor after.
+On separate machines of eight cores, with four million wallets, five machines carried 200,000 transfers a second with no refusal in four runs of five, and refused 0.8 to 9% of 300,000 in all four that tried it. Ten carried 600,000, the most that was tried, with no refusal in their one run.
+The hosts were crowded, so **neither side held any rate on time**. Under 50,000 a second, `reshard` to 20 took 4.5 to 6.7 s. Two loads went through it and `expand` with nothing refused or reverted, and stalled for 0.7 and 1.3 s at most. A third met bug 520.
+
+`compare/growth.py` gives each machine two cores of one host. Five held 150,000 a second there, and not 200,000. Three runs were then cut off, and we took that for a hang. But at the default `copy_mib_per_s` of 8, moving the history of the first climb takes many minutes, so the script now raises that.

@@ -83,4 +83,26 @@ With heartbeats and elections eight times slower, the same release build was rea
 
 Always one would slow the starts that have enough CPU, or a distant network. The storm is now shorter, but heartbeats still wait behind questions. A release build on two idle cores took 20 s before this, and deposed nobody. About 3,000 repeats in each run also asked what had not been lost.
 
-**Not built.** A server that `up` runs does not know how many others share its cores, and `init` knows no machine's. An election timeout that grows with each quick change of leader would cure it there too, but would slow a failover after several faults, which is promised within 10 s.
+## Under `up`
+
+A server that `up` runs does not know how many others share its cores, and `init` knows no machine's. An election timeout that grew with each quick change of leader would slow a failover after several faults, which is promised within 10 s.
+So each part now goes by what it sees. All but the last act only in large clusters.
+
+| what fed the storm | what it does now |
+|---|---|
+| Heartbeats waited behind questions, and each new leader began its reconciliation again | A replica that is not reconciled bears silence for 3 s more, and goes on doing so for three times as long as its start took. Leases do not change, and a refused connection still ends the wait |
+| A leader flooded for a route to each shard that did not serve yet, 16 times a second | An idle link waits until no other has come up for 5 s |
+| A gateway fetched the whole cluster file twice a second for each shard without a leader | That gap grows to 16 ms for each shard, and 4 s at most |
+| It fetched the file from every follower of a leader that was still reconciling, each second | That gap doubles, up to 8 s |
+
+We had blamed the elections alone. With only the first change, a debug build still elected 730 leaders too many. A profile then showed the gateways with a third of the CPU, all of it in decoding cluster files. `dev` starts its gateway last, so it had never shown that.
+A fixed 30 s of patience was too short, since the links came up after it.
+
+`compare/crowded_start.py` founds 256 shards of five on five machines, with TLS and gateways, and asks for the status every 2 s. These twelve runs of one release build shared a disk, and each had its own cores. The changes were not measured apart.
+
+| cores | before | after |
+|---|---|---|
+| 2 | not ready after 75 s, with 31, 107 and 454 leaders too many | ready after 44, 46 and 51 s, with 42, 54 and 64 |
+| 1 | not ready after 75 s, with 27, 52 and 58 | not ready after 75 s, with 0, 0 and 10 |
+
+So it now ends on two cores, but it is not quick. The protocol's 2.7 million messages remain, and so do some floods.

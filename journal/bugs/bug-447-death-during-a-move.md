@@ -11,3 +11,5 @@
 **Fix.** The old holder resigns, and leaves its term and the end of its log to the joiner. [Bequests](../bequests.md) has the design, and the others that were weighed. It waits for version 19.
 
 **Tests.** The stories `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` and `a_shard_outlives_any_minority_at_any_moment_of_a_move` fail without it. `consensus/tests/shard/bequests.rs` has a case for each step of the argument.
+
+**What remains** takes two faults in that moment: a death and a restart, or a disk that goes back. Either ends in a wait, and no answer is wrong.

@@ -21,6 +21,10 @@ use crate::{
 /// The least time between two requests for the cluster file, and the deadline of each.
 const DESCRIBE_GAP: Duration = Duration::from_millis(500);
 
+/// While a shard has no leader that gap grows, by so much for each shard of the cluster, and to this at most.
+const DESCRIBE_GAP_PER_SHARD: Duration = Duration::from_millis(16);
+const DESCRIBE_GAP_MAX: Duration = Duration::from_secs(4);
+
 /// The tag of the shard's own requests for the cluster file.
 const DESCRIBE: Tag = Tag::MAX;
 
@@ -164,8 +168,12 @@ impl Shard {
         listener: &mut impl Listener,
     ) -> Option<Instant> {
         // A seat can move without any connection breaking.
-        if self.router.doubted_for(now) >= DESCRIBE_GAP {
+        if self.router.doubted_for(now) >= DESCRIBE_GAP && now >= self.next_describe {
             self.ask_around(now, pool);
+            if now < self.next_describe {
+                let shards = self.dialer.shard_map().shard_count();
+                self.next_describe = now + leaderless_gap(shards, self.router.doubted_for(now));
+            }
         }
         let latest = self.dialer.sightings.exchange(self.id, self.router.sighting());
         if std::mem::replace(&mut self.sighting, latest) != latest {
@@ -265,5 +273,21 @@ impl Shard {
 impl AsMut<Router> for Shard {
     fn as_mut(&mut self) -> &mut Router {
         &mut self.router
+    }
+}
+
+/// The file grows with the shards, and at a start all of them lack a leader.
+fn leaderless_gap(shards: u16, doubted_for: Duration) -> Duration {
+    (DESCRIBE_GAP_PER_SHARD * shards.into()).min(doubted_for).clamp(DESCRIBE_GAP, DESCRIBE_GAP_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_cluster_that_has_long_been_leaderless_is_asked_less_often() {
+        let gap = |(shards, ms)| leaderless_gap(shards, Duration::from_millis(ms)).as_millis();
+        assert_eq!([(30, 60_000), (256, 500), (256, 60_000)].map(gap), [500, 500, 4_000]);
     }
 }

@@ -61,6 +61,8 @@ pub(crate) struct Election {
     seat: Seat,
     seats: u8,
     timeout: Duration,
+    /// Added to the wait for a leader that is merely silent, and for a count of votes.
+    pub patience: Duration,
     rng: SmallRng,
     lease: Duration,
     /// When a lease that the process before ours has granted is surely over.
@@ -116,6 +118,7 @@ impl Election {
             seat: config.seat,
             seats: config.seats,
             timeout: config.election_timeout,
+            patience: Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
             lease: config.lease(),
             inherited_lease_end: now + config.inherited_lease(),
@@ -190,7 +193,7 @@ impl Election {
     }
 
     pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
-        self.due = now + self.timeout + self.turn_after(leader);
+        self.due = now + self.timeout + self.patience + self.turn_after(leader);
         (self.lease_granted_until, self.last_leader) = (now + self.lease, Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
         (self.next_notice, self.patient_until) = (None, now);
@@ -278,7 +281,7 @@ impl Election {
     /// Our vote has reached the disk, or we have just stepped down.
     pub fn await_outcome(&mut self, now: Instant) {
         (self.phase, self.quiet_since) = (Phase::Counting, now);
-        self.due = now + self.percent(100, 150);
+        self.due = now + self.patience + self.percent(100, 150);
         (self.yielded, self.withdrawn_for) = Default::default();
     }
 

@@ -58,6 +58,8 @@ pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// How long a leader may stay out of reach before a follower that names it is asked for its
 /// address, and the least time between two such questions to one follower.
 const LOCATE_AFTER: Duration = Duration::from_secs(1);
+/// That time doubles up to this. The answer is a whole cluster file, and at a start no leader serves for a while.
+const LOCATE_GAP_MAX: Duration = Duration::from_secs(8);
 
 /// The caller's name for an order.
 pub type Tag = u64;
@@ -450,9 +452,14 @@ impl Router {
 
     /// Asks a follower where its leader is, if that leader has been sought in vain for a while.
     fn locate(&mut self, now: Instant, follower: Seat, leader: Seat) {
-        let is_lost = self.scout.sought() == Some(leader) && self.doubted_for(now) >= LOCATE_AFTER;
+        let doubted_for = self.doubted_for(now);
+        let is_lost = self.scout.sought() == Some(leader) && doubted_for >= LOCATE_AFTER;
+        let gap = |named| match named == leader {
+            true => (doubted_for / 2).clamp(LOCATE_AFTER, LOCATE_GAP_MAX),
+            false => LOCATE_AFTER,
+        };
         let asked = &mut self.lines[usize::from(follower)].asked_to_locate;
-        if is_lost && asked.is_none_or(|(at, _)| now >= at + LOCATE_AFTER) {
+        if is_lost && asked.is_none_or(|(at, named)| now >= at + gap(named)) {
             *asked = Some((now, leader));
             self.actions.push_back(Action::Send(follower, Call::Request(PING, Request::Describe)));
         }

@@ -620,3 +620,19 @@ fn but_not_without_one_since_its_disk_may_have_gone_back() {
     shard.restart_with(2, before);
     assert_eq!(shard.try_commit(ms(30_000)), None);
 }
+
+#[test]
+fn a_patient_shard_keeps_a_silent_leader_for_longer_but_not_one_that_is_gone() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    (0..3).for_each(|id| _ = shard.act(id, |it, _| it.consensus.set_patience(ms(3_000))));
+    shard.run(ms(100));
+    shard.cut(&[0], &[1, 2]);
+    shard.run(ms(2_500));
+    shard.cuts.clear();
+    shard.commit();
+    assert_eq!(shard.oracle.leaders.len(), 1);
+
+    shard.crash(0);
+    (1..3).for_each(|id| _ = shard.act(id, |it, now| it.consensus.handle_peer_gone(now, 0, 0)));
+    assert!(shard.try_commit(ms(500)).is_some());
+}

@@ -27,7 +27,7 @@ const FOLLOW_UP_PAUSE: Duration = Duration::from_millis(200);
 /// would hold up its heartbeats for longer than an election timeout.
 const QUESTIONS_IN_FLIGHT: usize = 4;
 /// With more shards than this, even those may do so on short CPU, and each new leader then adds its own.
-const CROWDED_SHARDS: usize = 64;
+pub(crate) const CROWDED_SHARDS: usize = 64;
 /// How many more paths a repeat tries for each that has succeeded.
 const PATHS_PER_DETOUR: usize = 4;
 /// A flood takes hundreds of messages, so only one in so many repeats has one.

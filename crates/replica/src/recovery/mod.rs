@@ -21,15 +21,22 @@ mod rehearsal;
 mod summons;
 mod witnesses;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Consensus, Entry, Position};
 use tollgate_ledger::{Archive, Books, ShardId, Term};
 use tollgate_wire::{Cluster, Node, Trouble};
 
 use self::{accounts::Tail, witnesses::Witnesses};
-pub(crate) use self::{accounts::short_nonce, floods::Flood};
+pub(crate) use self::{accounts::short_nonce, floods::Flood, inquiry::CROWDED_SHARDS};
 use crate::{Output, local::Local};
+
+/// While very many shards reconcile, their questions can hold heartbeats up, and each new leader adds its own.
+/// So silence is borne for so much longer, and until the others have probably ended too. See `journal/many-shards-start.md`.
+const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
+/// That lasts for so many times as long as its own start has taken, and for this long at most.
+const CROWDED_FACTOR: u32 = 3;
+const CROWDED_MAX: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -39,6 +46,8 @@ pub(crate) struct Recovery {
     put_back: Option<put_back::PutBack>,
     /// Whether it has heard that it was declared lost, and has handed out the end of its log.
     has_saved_tail: bool,
+    first_polled_at: Option<Instant>,
+    patient_until: Option<Instant>,
 }
 
 impl Recovery {
@@ -51,6 +60,13 @@ impl Recovery {
         out: &mut Output,
     ) {
         self.witnesses.poll(now, place, consensus, out);
+        let started_at = *self.first_polled_at.get_or_insert(now);
+        if !consensus.is_reconciled() && place.0.shards.len() > CROWDED_SHARDS {
+            self.patient_until = Some(now + CROWDED_MAX.min((now - started_at) * CROWDED_FACTOR));
+            consensus.set_patience(CROWDED_PATIENCE);
+        } else if self.patient_until.take_if(|until| now >= *until).is_some() {
+            consensus.set_patience(Duration::ZERO);
+        }
     }
 
     /// Keeps what an entry says of other shards, since it is about to leave memory unapplied.

@@ -9,7 +9,7 @@ use tollgate_ledger::{ShardId, Term};
 use tollgate_wire::{Cluster, Node};
 
 use super::{Discovery, Payload, Route, RoutingMessage, Step, relay::flood};
-use crate::{PeerMessage, message::Body};
+use crate::{PeerMessage, message::Body, recovery::CROWDED_SHARDS};
 
 /// How often the links are looked at.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,6 +53,8 @@ pub(crate) struct RouteTable {
     early_requests_left: usize,
     /// For each link that is down: since when, or when a route was last looked for.
     down_since: BTreeMap<ShardId, Instant>,
+    /// When a link last came up in a large cluster, whose start can take minutes on short CPU. Floods would add to that.
+    starting_at: Instant,
     /// For each shard whose leader has lately sent us a flood: when, and by which path.
     heard: BTreeMap<ShardId, (Instant, Route)>,
     /// For each shard that has not answered a request: from when another may carry the cluster file.
@@ -70,6 +72,7 @@ impl RouteTable {
             review_at: now,
             early_requests_left: 0,
             down_since,
+            starting_at: now,
             heard,
             cluster_due_at,
             detours,
@@ -109,7 +112,10 @@ impl RouteTable {
         for shard in (0..cluster.shard_count()).filter(|&shard| shard != self.node.shard) {
             let Peer { leader, has_escrow } = peer(shard);
             if let Some(leader) = leader {
-                self.down_since.remove(&shard);
+                let was_down = self.down_since.remove(&shard).is_some();
+                if was_down && cluster.shards.len() > CROWDED_SHARDS {
+                    self.starting_at = now;
+                }
                 self.cluster_due_at.remove(&shard);
                 if !self.is_relayed(leader) {
                     self.detours.remove(&shard);
@@ -118,7 +124,10 @@ impl RouteTable {
                 let since = *self.down_since.entry(shard).or_insert(now);
                 // A link that has needed a detour is likely to need another.
                 let is_urgent = has_escrow || self.detours.contains_key(&shard);
-                let due = since + if is_urgent { REQUEST_AFTER } else { REQUEST_IDLE_AFTER };
+                let due = match is_urgent {
+                    true => since + REQUEST_AFTER,
+                    false => since.max(self.starting_at) + REQUEST_IDLE_AFTER,
+                };
                 let due = if self.heard.contains_key(&shard) { since } else { due };
                 overdue.extend((due <= now).then_some((due, shard)));
             }

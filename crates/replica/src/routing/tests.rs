@@ -207,6 +207,23 @@ fn a_shard_that_never_answers_is_sent_the_cluster_file_seldom_and_only_after_a_m
 }
 
 #[test]
+fn a_large_cluster_floods_for_no_idle_link_while_others_are_still_coming_up() {
+    let (start, cluster) = (Instant::now(), cluster(256));
+    let mut table = RouteTable::new(start, node("0.0"), 1);
+    let first_flood = (0..60).find(|&second| {
+        let is_up = |shard| shard <= second.min(20);
+        let peer = |shard| Peer {
+            leader: is_up(shard).then_some(Node { shard, seat: 0 }),
+            has_escrow: false,
+        };
+        let mut sent = Vec::new();
+        table.poll(start + Duration::from_secs(second.into()), &cluster, peer, &mut sent);
+        !sent.is_empty()
+    });
+    assert_eq!(first_flood, Some(25));
+}
+
+#[test]
 fn a_discovery_with_another_digest_starts_an_exchange_of_cluster_files() {
     for (theirs, is_exchanged) in [(cluster(256), false), (large_cluster_after_a_move(), true)] {
         let (now, leader, follower) = (Instant::now(), node("0.0"), node("1.1"));
