@@ -683,3 +683,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [517](bugs/bug-517-rows-without-their-run.md) | A restore had a payroll's rows without their run |
 | [518](bugs/bug-518-capture-behind-its-hold-in-a-batch.md) | A capture was rejected although its hold was earlier in its batch |
 | [520](bugs/bug-520-a-probe-closed-behind-its-stream.md) | The client panicked while a cluster grew |
+| [522](bugs/bug-522-new-mode-before-a-doubling.md) | A new mode before a doubling stopped every upper half |

@@ -12,6 +12,7 @@ mod preparation;
 
 use std::sync::Arc;
 
+use tollgate_consensus::Disk;
 use tollgate_wire::{Cluster, Node, ServerId};
 
 pub use self::{apart::awaited_original, preparation::Preparation};
@@ -25,7 +26,7 @@ use crate::{
     files::Files,
     identity::{IDENTITY, Identity},
     log::{GroupId, SharedLog},
-    recovery,
+    recovery, snapshot,
     store::{folder_name, node_of_folder},
 };
 
@@ -111,8 +112,13 @@ fn copy_replica(
         let target = files.subfolder(to)?;
         Identity::of_group(cluster, copy).write(&*target, IDENTITY)?;
         let (own_log, found) = (make_log(&target)?, source.stamp(IDENTITY)?);
+        // Only a folder whose times have changed needs its snapshot read, to show that it is current.
+        let disk = match log.verdict(original, found, 0).disk {
+            Disk::Copied => log.verdict(original, found, snapshot::index(&*source)?).disk,
+            disk => disk,
+        };
         let into = own_log.as_ref().unwrap_or(log);
-        into.copy_group(log, (original, found), (copy, target.stamp(IDENTITY)?))?;
+        into.copy_group(log, (original, disk), (copy, target.stamp(IDENTITY)?))?;
         own_log.iter().try_for_each(SharedLog::flush)?;
     }
     Ok(())

@@ -283,6 +283,19 @@ pub(crate) fn decode_unless_kept(file: &[u8], kept: Option<Kept>) -> Result<Deco
         .map_err(|why| Error::Undecodable(format!("the snapshot cannot be decoded ({why})")))
 }
 
+/// The index of a folder's snapshot, without decoding its books. It is 0 if that is missing or damaged.
+pub(crate) fn index(files: &dyn Files) -> io::Result<u64> {
+    let last = |Contents { base, mut added, .. }| {
+        let (Header { mut position, .. }, ..) = take_pages(base).ok()?;
+        while !added.is_empty() {
+            (Increment { position, .. }, _, added) = take_pages(added).ok()?;
+        }
+        Some(position.index)
+    };
+    let file = files.read(SNAPSHOT)?.unwrap_or_default();
+    Ok(extensible::read(&file).and_then(last).unwrap_or(0))
+}
+
 fn decode_contents(
     contents: Contents,
     kept: Option<Kept>,

@@ -15,15 +15,16 @@ const FRAME_BYTES: usize = 2 << 20;
 
 impl SharedLog {
     /// Gives a new group the records and the standing of one in `source`, whose disk it then is as good or as bad as.
-    /// Each comes with the stamp of its identity file. Neither may be open, and the log must be flushed next.
+    /// The original comes with the verdict on its folder, and the copy with the stamp of its identity file. Neither
+    /// may be open, and the log must be flushed next.
     pub fn copy_group(
         &self,
         source: &Self,
-        (original, found): (GroupId, Stamp),
+        (original, disk): (GroupId, Disk),
         (copy, identity): (GroupId, Stamp),
     ) -> Result<()> {
         let Some(mut group) = source.index().group(original).cloned() else { return Ok(()) };
-        let evidence = match group.verdict(found) {
+        let evidence = match disk {
             _ if planted::bug("copy-is-above-suspicion") => Evidence::None,
             Disk::Copied => Evidence::Copied,
             _ => group.state.evidence,

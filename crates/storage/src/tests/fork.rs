@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use tollgate_ledger::{Mark, Op, WalletId};
 
 use super::{
+    folder::shell,
     shared::{machine, node, shared_cluster, write_of},
     *,
 };
@@ -377,5 +378,26 @@ fn such_a_fork_is_finished_or_made_again_after_an_interruption() {
         fs::rename(apart.dir(2), inner.join("2.0")).unwrap();
         assert!(apart.is_awaited(1, 2));
         assert_eq!([0, 2].map(|shard| apart.find(1, shard)), [original.clone(), original]);
+    }
+}
+
+/// Bug 522. The second command puts an old folder back beside the true log.
+#[test]
+fn a_new_mode_is_held_against_neither_half_and_hides_no_copy() {
+    for (command, disk) in [("true", Disk::Intact), ("cp -a old/. 0.0", Disk::Copied)] {
+        let (dir, [old, new]) = real_folder("relabelled");
+        let open = |cluster| crate::open(dir.path(), cluster, &machine(), u64::MAX).unwrap();
+        let (store, mut log) = open(&old);
+        let mut whole = store.open_replica(&old, node(0)).unwrap();
+        log.append(&[write_of(0, (1..=9).map(|index| entry(index, 10)))]).unwrap();
+        shell(dir.path(), "mkdir old; cp -a 0.0/identity 0.0/snapshot old");
+        whole.snapshots.save(position(5), &whole.books).unwrap();
+        log.append(&[write_of(0, [standing(1)])]).unwrap();
+        drop((whole, store, log));
+        shell(dir.path(), &format!("sleep 0.05; {command}; rm -r old; chmod -R g+r ."));
+
+        let (store, _log) = open(&new);
+        assert_eq!([0, 2].map(|it| find_one(&store, &new, it).0), [disk; 2], "{command}");
+        fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
     }
 }
