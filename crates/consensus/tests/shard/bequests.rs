@@ -99,19 +99,34 @@ fn an_heir_that_has_lost_its_disk_inherits_nothing() {
     assert_eq!(shard.try_commit(ms(10_000)), None);
 }
 
+/// The heir's claim is the higher, so it never hears of the twin's.
 #[test]
 fn nor_does_one_whose_twin_has_taken_part() {
     let mut shard = Shard::found(1, Config::new(0, 3));
     let heir = resign_last_seat(&mut shard);
     shard.crash(2);
     let twin = shard.twin(heir, Drive::empty(Disk::Lost));
+    let reach = |shard: &mut Shard, id: Id| {
+        for peer in [0, 1] {
+            connect(shard, id, peer);
+            shard.machines[peer].routes[2] = id;
+        }
+    };
+    for id in [twin, heir] {
+        reach(&mut shard, id);
+        shard.until("it has claimed", |it| it.process(id).consensus.holders()[2].disk_epoch > 0);
+        shard.cut(&[id], &[0, 1]);
+        shard.commit();
+        shard.run(ms(500));
+    }
+    reach(&mut shard, twin);
     shard.until("the twin has a floor", |shard| {
         shard.process(twin).consensus.recovering() != Some(Recovering::Suspect)
     });
     shard.cut(&[1], &[0, twin]);
     shard.commit();
     [0, twin].into_iter().for_each(|id| shard.crash(id));
-    shard.cuts.clear();
+    reach(&mut shard, heir);
     assert_eq!(shard.try_commit(ms(10_000)), None);
 }
 
