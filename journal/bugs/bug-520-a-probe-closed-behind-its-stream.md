@@ -8,4 +8,6 @@ We found that way by reading the code, and it gives the same panic. The real run
 
 **Fix.** A connection stops being a probe as soon as any stream opens on it.
 
+An independent tester (a model) met the same panic in gateways, which then lived on and reached no leader. So a gateway now exits if the task of any of its clients dies, and `up` starts another. Only the client's half of that has a test, since nothing outside can kill such a task any more.
+
 **Test.** `a_probe_may_be_taken_over_and_closed_while_its_stream_still_waits`.

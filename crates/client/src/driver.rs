@@ -91,6 +91,8 @@ struct Inbox {
 pub(crate) struct Driver {
     inbox: Arc<Mutex<Inbox>>,
     standings: Arc<Standings>,
+    /// Closes when the task is gone.
+    pub life: watch::Receiver<()>,
     pub options: Options,
 }
 
@@ -98,8 +100,9 @@ impl Driver {
     pub fn spawn(pipeline: Pipeline, options: &Options) -> Self {
         let (standings, inbox) = (pipeline.standings(), Arc::<Mutex<Inbox>>::default());
         let waiters = Waiters { by_tag: Slots::default(), follow_until: options.follow_until };
-        tokio::spawn(Task { inbox: inbox.clone(), orders: Vec::new(), pipeline, waiters });
-        Self { inbox, standings, options: options.clone() }
+        let (_life, life) = watch::channel(());
+        tokio::spawn(Task { inbox: inbox.clone(), orders: Vec::new(), pipeline, waiters, _life });
+        Self { inbox, standings, life, options: options.clone() }
     }
 
     pub fn standing(&self, shard: ShardId) -> Option<&watch::Sender<Standing>> {
@@ -144,6 +147,7 @@ fn wake(mut inbox: MutexGuard<'_, Inbox>) {
 }
 
 struct Task {
+    _life: watch::Sender<()>,
     inbox: Arc<Mutex<Inbox>>,
     /// Empty between turns. It trades places with the inbox's, so neither is allocated again.
     orders: Vec<((ShardMap, ShardId), Order, Waiter)>,

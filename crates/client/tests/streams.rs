@@ -297,6 +297,20 @@ async fn a_stopped_or_silent_replica_loses_only_its_own_stream() {
 }
 
 #[tokio::test]
+async fn a_client_says_when_its_task_has_died() {
+    let client = Servers::start(true).await.client();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let doomed = {
+        let _there = runtime.enter();
+        client.sibling().unwrap()
+    };
+    assert!(futures::poll!(Box::pin(doomed.closed())).is_pending());
+    runtime.shutdown_background();
+    doomed.closed().await;
+    assert!(futures::poll!(Box::pin(client.closed())).is_pending());
+}
+
+#[tokio::test]
 async fn a_silent_server_loses_its_connection() {
     let servers = Servers::start(true).await;
     let client = servers.client();

@@ -73,7 +73,7 @@ pub mod events {
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select_all};
 use tokio::{runtime::Handle, task::spawn_blocking, time::sleep};
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
@@ -106,6 +106,7 @@ pub async fn run_on_threads(
     let tls = shared.certificates.as_ref().map(|it| it.tls.clone());
     let Options { watch, listen, dev_control, .. } = options;
     let (mut handlers, ended) = (Vec::new(), CancellationToken::new());
+    let mut deaths = Vec::new();
     let _end_threads = ended.clone().drop_guard();
     for number in 0..count {
         let (runtime, client) = if number == 0 {
@@ -115,6 +116,8 @@ pub async fn run_on_threads(
             let _there = runtime.enter();
             (runtime.clone(), shared.client.sibling()?)
         };
+        let watched = client.clone();
+        deaths.push(Box::pin(async move { watched.closed().await }));
         let gateway = Arc::new(Gateway::new(client, shared.clone()));
         let (router, contract) =
             routes::router(gateway.clone(), dev_control.filter(|_| shared.is_dev));
@@ -136,8 +139,12 @@ pub async fn run_on_threads(
         shutdown.await;
         shared.stopping.cancel();
     };
-    tokio::join!(stop, listener::serve(listener, connections_max, tls, handlers, &shared.stopping));
-    Ok(())
+    let serve = listener::serve(listener, connections_max, tls, handlers, &shared.stopping);
+    tokio::select! {
+        _ = join(stop, serve) => Ok(()),
+        // It could only refuse from now on, and a new process can serve.
+        _ = select_all(deaths) => anyhow::bail!("the gateway has lost its way to the leaders"),
+    }
 }
 
 /// Gives the client each revision of the cluster file at `path`.
