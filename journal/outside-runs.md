@@ -2,6 +2,40 @@
 
 This has every run of [the check](../outside/README.md), failed ones too. [The promises](../docs/promises.md) give only the current result.
 
+## The store, growth and groups
+
+Until now the check knew little of these. No read went beyond a retention, no store failed for long, and no cluster had more than eight shards. A second model that had written none of the code added [the probes](../outside/README.md#direct-probes) `stores`, `growth` and `regions`, and three rules for `banking`.
+
+**Why a stand-in for S3.** A real server cannot be made to fill up, flip a bit or hide an object for a few seconds, and takes long to start. [A hundred lines](../outside/testbed/store.py) can. The project's own tests use a real one.
+
+Each rule of `stores` and `banking` catches its forgeries in every run. Thirteen probes have no record, so each was run once with a forged answer, or without its store, and each then failed.
+
+| found | how |
+|---|---|
+| Bug 515: `export` with a cluster file from before a doubling always failed, once history came from the store | The first run with a doubling |
+| Bug 516: `store fetch` passed a Parquet file whose footer was damaged, and named a missing inherited object in the wrong folder | The first rule let any damage pass that left the fetched rows alone. It was then made to demand an error for old history |
+| [Bug 520](bugs/bug-520-a-probe-closed-behind-its-stream.md) also struck gateways, which then lived on and reached no leader | Two of about 25 growths. It had just been found on real machines |
+| A 503 for a hung store names no object | The rule excuses that case |
+
+These failures were the probes' own:
+
+- A sweep left a credit of the same millisecond, which nobody had been told of. The rule now goes by what had been acknowledged, and also demands that such money is awaited.
+- At a load average of 115, a killed machine's server held its port for longer than the second that `up` waits. The probes now wait for those processes. Mending that showed that their pause of a machine had paused nothing, since the kernel lists no children.
+- A short retention takes a dev cluster, which picked ports that were in use on other addresses, so its second doubling was refused.
+- Three rules expected too much: the whole name of a missing link in a chain, the rows of forgotten events in a backup, and a funding as a stream's first event.
+
+### A second reading of the further checkers
+
+Their [changes](#what-failed-on-the-way) were read again. Those for refused fundings, openings and upgrades allow only what the documents do. That for doublings was too lenient in three ways, which are mended:
+
+- A stream could lose an upper half altogether, or its first events. A stream that heard a shard before the doubling must now go on with both halves.
+- A half's birth was taken from the record, so events that every stream had missed only made it later. Both halves must now begin with a term.
+- Time could go back across a birth.
+
+It still counts the escrow window for each half, which no load here reaches.
+
+The third checker had missed three of its 33 forgeries because they picked a request from the middle of the record, whose forged answer was sometimes a legal one. They now pick one that no other request or fault excuses. On two records, each caught all that could be staged, and together all 33, and two new ones for doublings. That also shows a weakness: a closing's false conflict goes unnoticed within 2 s of any fault.
+
 ## The check of `2a2afc24`
 
 A model that had written none of the code ran it on three cores, with release builds and the data in memory, at load averages of 20 to 106. Seeds are from 130001.
@@ -33,7 +67,7 @@ In one run, a gateway's status listed the old number of shards just after `resha
 
 ### What failed on the way
 
-The second and third checkers were written for `f6c168bc`. They were changed as follows, and no second reader has checked that.
+The second and third checkers were written for `f6c168bc`. They were changed as follows, which had [a second reading](#a-second-reading-of-the-further-checkers) later.
 
 | run | what happened | change |
 |---|---|---|
