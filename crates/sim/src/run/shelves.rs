@@ -5,13 +5,18 @@ use crate::{
     agenda::{MS, SECOND},
     dice::Dice,
     plan::Plan,
+    workload::Act,
     world::Layout,
 };
 
 impl Plan {
     pub fn draw_with_shelf(dice: &mut Dice, layout: Option<Layout>) -> Self {
         let mut plans = std::iter::repeat_with(|| Self::draw(dice, layout));
-        plans.find(|it| !it.gentle).expect("there is no end to them")
+        let mut plan = plans.find(|it| !it.gentle).expect("there is no end to them");
+        plan.mix.acts.extend([(Act::Refund, 60), (Act::LookUp, 20)]);
+        // The horizon takes a second or two to pass the first payments.
+        plan.duration = plan.duration.max(4 * SECOND);
+        plan
     }
 }
 
