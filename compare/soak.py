@@ -21,7 +21,6 @@ import argparse
 import csv
 import io
 import json
-import os
 import re
 import subprocess
 import time
@@ -29,7 +28,7 @@ from pathlib import Path
 
 from harness import Result, Stage, Table, Tollgate, arguments, free_ports, run, words
 from size import counter
-from usage import Usage, family_ticks
+from usage import Usage, family_ticks, stolen_s
 
 PAYER, PAYEE, FUNDS = 7001, 7002, 10**9
 PAYMENTS_A_MINUTE = 20
@@ -39,12 +38,6 @@ PROGRESS = re.compile(r"(\d+) answered +([\d.]+)% on time")
 def mib(folder: Path) -> int:
     # Files come and go meanwhile, which `du` calls a failure.
     return int(subprocess.run(["du", "-sm", folder], capture_output=True).stdout.split()[0])
-
-
-def stolen_s() -> float:
-    cores = {f"cpu{it}" for it in os.sched_getaffinity(0)}
-    rows = (it.split() for it in Path("/proc/stat").read_text().splitlines())
-    return sum(int(it[8]) for it in rows if it[0] in cores) / os.sysconf("SC_CLK_TCK")
 
 
 class Soak(Tollgate):

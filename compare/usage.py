@@ -42,6 +42,13 @@ def family_ticks(root: int) -> dict[int, int]:
     return {pid: ticks.get(pid, 0) for pid in family}
 
 
+def stolen_s() -> float:
+    """For how long a virtual machine's host has kept this process's cores from it."""
+    cores = {f"cpu{it}" for it in os.sched_getaffinity(0)}
+    rows = (it.split() for it in Path("/proc/stat").read_text().splitlines())
+    return sum(int(it[8]) for it in rows if it[0] in cores) / os.sysconf("SC_CLK_TCK")
+
+
 def packets() -> int:
     lines = Path("/proc/net/snmp").read_text().splitlines()
     tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
