@@ -320,6 +320,15 @@ def test_the_status_warns_if_only_the_history_cannot_be_written(tmp_path):
         wait_until("the status warns", warns)
         metrics = shop.http.get(f"{dev.url}/metrics").text
         assert re.search(r'tollgate_store_failing{[^}]*shard="0".* 1', metrics)
+        # Bug 521. Only the seller's shard has let this key pass its horizon.
+        key = new_key()
+        shop.pay(SELLER, to=11, amount=1)
+        late = {"key": key, "from": 11, "to": SELLER, "amount": 10**9}
+        wait_until("it has", lambda: shop.ask("transfers", late).status_code == 410)
+        time.sleep(0.5)
+        assert shop.refund(f"10:{key}", 1) == "unknown_payment"
+        assert shop.pay(10, key=key, to=SELLER, amount=5)["status"] == "completed"
+        assert shop.refund(f"10:{key}", 1) is None
         folder.unlink()
         aside.rename(folder)
         wait_until("the warning has gone", lambda: not warns())

@@ -52,6 +52,8 @@ pub(crate) struct Refunds {
     accepted: HashMap<(TransferId, u8), (Tally, TransferId)>,
     /// By payment and leg: the tally that the shelf has given, and when. Any later one is still `accepted`.
     recalled: HashMap<(TransferId, u8), (Option<Tally>, Instant)>,
+    /// When each refund that has been told to ask again first arrived.
+    first_tries: HashMap<TransferId, Instant>,
     lookups: Lookups<Job>,
     fetches: Fetches<Job>,
 }
@@ -99,9 +101,9 @@ impl Job {
 
 impl Refunds {
     pub fn new(now: Instant, term: Term) -> Self {
-        let (questions, accepted, recalled) = Default::default();
+        let (questions, accepted, recalled, first_tries) = Default::default();
         let (lookups, fetches) = (Lookups::new(), Fetches::new());
-        Self { term, began: now, questions, accepted, recalled, lookups, fetches }
+        Self { term, began: now, questions, accepted, recalled, first_tries, lookups, fetches }
     }
 
     /// Judges a refund that arrived at `since`. Gives the tally that it would leave, or why it is to be
@@ -119,7 +121,8 @@ impl Refunds {
         }
         let (question, mut recalled) = ((payment, refund.id.wallet), None);
         let paid = if cx.books.is_shelved(&payment.transfer) {
-            let (paid, tally) = self.recall(cx, peers, question)?;
+            let since = *self.first_tries.entry(refund.id.clone()).or_insert(since);
+            let (paid, tally) = self.recall(cx, peers, question, since)?;
             recalled = tally.filter(|_| !planted::bug("old-refunds-are-not-recalled"));
             Some(paid)
         } else {
@@ -135,17 +138,19 @@ impl Refunds {
         Ok(paid.map(|it| it.and_then(judge)))
     }
 
-    /// What a shelved payment has paid, and its tally when that was fetched. Its ID can no longer be decided, so
-    /// any reply will do.
+    /// What a shelved payment has paid, and its tally when that was fetched. The horizon of its own shard may be
+    /// behind, so a reply that it is unknown counts only if it was asked for after `since`.
     fn recall(
         &mut self,
         cx: &Context,
         peers: &mut Peers,
         (payment, payee): (&PartId, WalletId),
+        since: Instant,
     ) -> Result<(Paid, Option<Tally>), Refusal> {
         if let Some(question) = self.questions.get(&(payment.clone(), payee)) {
-            if let Some((paid, &(tally, _))) = question.paid.zip(self.recalled.get(&part(payment)))
-            {
+            let is_fresh = question.answered >= Some(since);
+            let paid = question.paid.filter(|it| is_fresh || *it != Err(Reason::UnknownPayment));
+            if let Some((paid, &(tally, _))) = paid.zip(self.recalled.get(&part(payment))) {
                 return Ok((paid, tally));
             } else if let Some(why) = &question.failure {
                 return Err(Refusal::Store(why.clone()));
@@ -330,10 +335,12 @@ impl Refunds {
     pub fn trim(&mut self, now: Instant, inflight: &InFlightTable) {
         self.questions.retain(|_, question| now - question.asked < PATIENCE);
         self.recalled.retain(|_, (_, at)| now - *at < PATIENCE);
+        self.first_tries.retain(|_, at| now - *at < 2 * PATIENCE);
         self.accepted.retain(|part, (_, refund)| {
             inflight.contains(refund) || self.recalled.contains_key(part)
         });
         self.recalled.shrink_to(2 * self.recalled.len());
+        self.first_tries.shrink_to(2 * self.first_tries.len());
         self.questions.shrink_to(2 * self.questions.len());
         self.accepted.shrink_to(2 * self.accepted.len());
     }
