@@ -120,7 +120,7 @@ impl<T> Fetches<T> {
 /// Without this, a payment that has come back since the fetch would be called completed.
 fn catch_up(cx: &Context, query: &Query, fetched: Fetched) -> Result<Recalled, Refusal> {
     let (Fetched { mut events, mut through }, last) = (fetched, cx.books.last_event());
-    while query.topic().is_some() && through < last && !planted::bug("recall-without-catching-up") {
+    while query.topic().is_some() && through < last {
         let is_near = last - through <= CATCH_UP_MAX;
         let more = if is_near { cx.archive.read(through + 1, 1_024) } else { Vec::new() };
         if more.is_empty() {
