@@ -680,7 +680,11 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [509](bugs/bug-509-payroll-waited-for-the-store.md) | A new payroll waited for the store |
 | [511](bugs/bug-511-gap-in-the-store-at-a-doubling.md) | A doubling left a gap in a slow store's log |
 | [514](bugs/bug-514-plain-copy-of-the-log-alone.md) | A plain copy of the log alone was not noticed |
+| [515](bugs/bug-515-export-with-an-old-cluster-file.md) | An export failed with a cluster file from before a doubling |
+| [516](bugs/bug-516-a-check-passed-a-damaged-footer.md) | `store fetch` passed a damaged Parquet file |
 | [517](bugs/bug-517-rows-without-their-run.md) | A restore had a payroll's rows without their run |
 | [518](bugs/bug-518-capture-behind-its-hold-in-a-batch.md) | A capture was rejected although its hold was earlier in its batch |
+| [519](bugs/bug-519-a-stored-time-expired-after-a-clock-jump.md) | A time in the stored history was called expired after a clock had jumped |
 | [520](bugs/bug-520-a-probe-closed-behind-its-stream.md) | The client panicked while a cluster grew |
+| [521](bugs/bug-521-old-refund-took-a-stale-reply.md) | The refund of an old key took a stale reply |
 | [522](bugs/bug-522-new-mode-before-a-doubling.md) | A new mode before a doubling stopped every upper half |
