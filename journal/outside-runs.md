@@ -15,7 +15,7 @@ Each rule of `stores` and `banking` catches its forgeries in every run. Thirteen
 | Bug 515: `export` with a cluster file from before a doubling always failed, once history came from the store | The first run with a doubling |
 | Bug 516: `store fetch` passed a Parquet file whose footer was damaged, and named a missing inherited object in the wrong folder | The first rule let any damage pass that left the fetched rows alone. It was then made to demand an error for old history |
 | [Bug 520](bugs/bug-520-a-probe-closed-behind-its-stream.md) also struck gateways, which then lived on and reached no leader | Two of about 25 growths. It had just been found on real machines |
-| A 503 for a hung store names no object | The rule excuses that case |
+| A 503 for a hung store names no object | The guide now promises a name only for a missing or damaged one, and the rule excuses a timeout |
 
 These failures were the probes' own:
 

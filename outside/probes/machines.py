@@ -364,6 +364,12 @@ def a_cluster_may_mix_layouts(it):
     traffic.check()
 
 
+def lacks_at_most_a_rotation(it) -> bool:
+    """An interrupted `replace` leaves the status degraded until it is run again."""
+    status = json.loads(it.cluster.operate("status", "--json").stdout or "{}")
+    return bool(status) and (status["healthy"] or [each["code"] for each in status["advice"]] == ["rotation_due"])
+
+
 @alone("D46 D58 F8 F14", machines=5, settings=["snapshot_bytes=131072"], is_slow=True)
 def power_cuts_do_not_stop_operations(it):
     """Every machine reboots, or the command dies, at a random moment of `move`, `expand` and at last `replace`."""
@@ -382,9 +388,11 @@ def power_cuts_do_not_stop_operations(it):
             cluster.stop()
             until(lambda: not any(read(f"/proc/{pid}/cmdline") for pid in servers), "every process had died")
             cluster.power_off()
+            cluster.heal()
+            until(lambda: lacks_at_most_a_rotation(it), "the cluster had recovered")
+            assert (done := cluster.operate(*words, "--timeout=60s")).returncode == 0 or turn == 12, done
+            assert turn < 12 or "m4" not in sum(holders(it), []), done
             it.heal()
-            done = cluster.operate(*words, "--timeout=60s")
-            assert done.returncode == 0 or "m4" not in sum(holders(it), []) and turn == 12, done
             traffic.wait_for_more()
     traffic.check()
 
