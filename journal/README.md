@@ -688,3 +688,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [520](bugs/bug-520-a-probe-closed-behind-its-stream.md) | The client panicked while a cluster grew |
 | [521](bugs/bug-521-old-refund-took-a-stale-reply.md) | The refund of an old key took a stale reply |
 | [522](bugs/bug-522-new-mode-before-a-doubling.md) | A new mode before a doubling stopped every upper half |
+| [524](bugs/bug-524-cluster-file-from-before-a-doubling.md) | A cluster file from before a doubling broke incremental backups |

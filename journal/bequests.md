@@ -18,7 +18,7 @@ Call the leader L, the other follower F, the old holder O and the new one N. The
 1. The joiner names its process to the other seats, which tell O.
 2. Once the move has committed, O stops voting and acknowledging, and marks its own disk as doubted. It then sends a *bequest*: its term, the end of its log, and the heir's name.
 3. The others withhold the move until each has the bequest and that log, since the news would stop O. If L is dead, F copies the log from O. A silent seat is waited for two election timeouts.
-4. N asks for a floor as before. If it has none after a second, it takes the bequest's, from peers that make a majority with it.
+4. N asks for a floor as before. If it has none after half a second or a second, it takes the bequest's, from peers that make a majority with it.
 
 The argument is at the top of `consensus/src/consensus/recovery/bequests.rs`. Three choices keep it short.
 
@@ -28,7 +28,7 @@ The argument is at the top of `consensus/src/consensus/recovery/bequests.rs`. Th
 
 ## What it costs
 
-A move takes one more sync on O, and a heartbeat or two. After a death in that moment the shard waits for about two seconds.
+A move takes one more sync on O, and a heartbeat or two. After a death in that moment the shard waits for a second or two.
 
 The bequest is only in memory, so it covers one failure. If the survivor or N also restarts in that moment, the shard waits for the dead machine, as it did before.
 
@@ -37,4 +37,7 @@ We tried to spare O the doubt, and could not: F and N may have committed before 
 
 ## What was run
 
-The story `a_shard_outlives_any_minority_at_any_moment_of_a_move` kills each minority at 14 moments, 30 ms apart. In `consensus`, a random test has holders resign under every fault, and then cuts the shard between the old holder and the heir. Three planted bugs break one step each.
+The story `a_shard_outlives_any_minority_at_any_moment_of_a_move` kills each minority at 14 moments, 30 ms apart. In `consensus`, a random test has holders resign under every fault, and then cuts the shard between the old holder and the heir. Three planted bugs break one step each. One of them was missed at first, because no peer in its test ever answered the heir.
+
+On real processes, 32 shards of three grew from three machines to six, and an old machine was killed just as a seat arrived. With `f6c168bc`, one or two shards were still without a leader 9 s later in 4 runs of 7. With bequests none was in 14 runs.
+In six of the last seven, some heir took from 0.6 to 1.3 s to join, where the others took about 0.1.

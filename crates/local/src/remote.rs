@@ -38,7 +38,16 @@ impl Remote {
         self.connect_with(self.options()?).await
     }
 
-    /// The same, with [`options`](Self::options) that the caller has changed.
+    /// A client that has the shards of today, although the cluster file may be from before a doubling.
+    pub async fn connect_to_all_shards(&self) -> Result<Client> {
+        let client = self.connect().await?;
+        if self.cluster.is_some() {
+            crate::doubling::refresh(&client).await;
+        }
+        Ok(client.into_current())
+    }
+
+    /// Like [`connect`](Self::connect), with [`options`](Self::options) that the caller has changed.
     pub async fn connect_with(&self, options: Options) -> Result<Client> {
         if let Some(file) = &self.cluster {
             return Ok(Client::new(read_cluster(file)?, options)?.searching(Some(file.clone())));

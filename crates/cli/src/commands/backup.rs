@@ -36,7 +36,7 @@ pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exi
         backup.verify().map(|checkpoint| (backup, checkpoint))?
     } else {
         let base = base.as_deref().map(Backup::open).transpose()?;
-        Backup::take_after(&remote.connect().await?, &dir, base).await?
+        Backup::take_after(&remote.connect_to_all_shards().await?, &dir, base).await?
     };
     let (manifest, (totals, torn)) = (backup.manifest(), Totals::without_torn(&checkpoint.cuts));
     if let Some(torn) = torn {

@@ -43,7 +43,7 @@ pub async fn run(args: Args) -> Result<Exit> {
         _ => anyhow!(detail),
     };
     let types = Types::parse(args.types.as_deref()).map_err(explain)?;
-    let client = args.remote.connect().await?;
+    let client = args.remote.connect_to_all_shards().await?;
     let selection =
         Selection::new(&client, args.wallet, args.shard, args.from_start.then_some(START))
             .map_err(explain)?;

@@ -51,7 +51,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Exit> {
     let receiver = Receiver::new(&args.receiver, secrets(&args)?, args.timeout)?;
     args.logging.start_on_stdout();
-    let client = args.remote.connect().await?;
+    let client = args.remote.connect_to_all_shards().await?;
     let Args { dir, wallet, shard, from_start, batch, types, .. } = args;
     let options =
         Options { dir, wallet, shard, from_start, batch, types: types.unwrap_or_default() };

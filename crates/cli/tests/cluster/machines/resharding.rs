@@ -62,6 +62,9 @@ async fn restart_from_the_first_file(shared: Shared) {
     site.run("reshard").await.says(0, "has 4 shards");
     let told = load.finish().await;
     assert_eq!((told.errors.len(), told.reverted()), (0, 0));
+    // Bug 524.
+    site.run("backup full --cluster first.toml").await.says(0, "");
+    site.run("backup more --base full --cluster first.toml").await.says(0, "4 shards");
     site.stop("b", Signal::KILL).await;
     site.run("reshard --shards 8").await.says(3, "does not answer");
     site.up("b", "--cluster first.toml");
