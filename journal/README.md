@@ -107,6 +107,7 @@ in the repository.
 | [home-regions](home-regions.md) | A short list of zones gives each shard a home, and its leader goes to whichever seat is there |
 | [declining-at-once](declining-at-once.md) | A caller may give up the roll call, and await only what it names |
 | [notices](notices.md) | Telling the payee's shard first halves a decline's wait, but makes instant payments late over HTTP, so it is only a patch |
+| [trunks](trunks.md) | A busy client's connections to the loops of a server share one more, which any loop reads and writes |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |
 | [slow-machines](slow-machines.md) | A leader that is slower than the others hands over, and priorities do not help |
 | [blocks](blocks.md) | Calls travel in blocks, and what is in flight lives in rings. Prefetching gained most, and a million a second is missed |

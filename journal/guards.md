@@ -55,7 +55,7 @@ Read this after [the architecture](../docs/architecture.md), and before you remo
 | A forgotten ID is sent again | Nothing is forgotten before the horizon bars its ID | `ledger/src/horizon.rs` |
 | One machine's clock is wrong | A leader goes by the median of its shard's clocks | `replica/src/clocks.rs` |
 | An archive holds events that its shard has lost | The books compare each new event with it, and cut it back | `ledger/src/books.rs`, `storage/src/archive/cut.rs` |
-| A patch is late, repeated or lost | It is only a copy, merged by its place in the stream | `wire/src/spare.rs` |
+| A patch is late, repeated or lost | It is only a copy, merged by its place in the stream | `wire/src/spare.rs`, `wire/src/trunk.rs` |
 | Replicas drift apart | They compare a digest at every checkpoint | `replica/src/checkpoints.rs` |
 | Pending value outlives its debit | A checkpoint holds each lot against its source's own list of debits | `shard/src/cuts.rs`, `client/src/backing.rs` |
 | Money is lost all the same | The audit sums real balances and real receipts | `ledger/src/cut.rs` |
@@ -86,6 +86,7 @@ Read this after [the architecture](../docs/architecture.md), and before you remo
 | server, host | A process that runs replicas, and the state machine inside it that holds them |
 | snapshot transfer | Books that a replica keeps frozen for a peer that is catching up, and sends in pieces |
 | spare, patch | A busy client's second connection to a server, and a copy of a few bytes of the first that travels on it |
+| trunk, branch | A busy client's connection that all the loops of a server share, for patches, and a main connection that has joined it |
 | strain | How much longer a leader's slow rounds take than its quick ones. Leader balancing moves a leader off a machine with too much |
 | stream | A client's line to one replica. All its streams to one server share a connection |
 | vacancy | A seat whose machine was [declared lost](../docs/lost-machines.md). It counts as an empty disk until a disk claims it |

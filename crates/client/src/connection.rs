@@ -1,5 +1,6 @@
 //! One connection to an event loop of a server: a stream to each replica there that is in use, and a
-//! [spare](tollgate_wire::spare) beside it once it has been busy or has lost a packet.
+//! [spare](tollgate_wire::spare) beside it once it has been busy or has lost a packet, unless it is on a
+//! [trunk](tollgate_wire::trunk).
 //!
 //! Calls leave in the order in which they were queued, until the socket falls behind. Then they wait
 //! with their streams, which take turns. So one shard's backlog delays another shard by no more than
@@ -12,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{VERSION_18, Version};
+use tollgate_ledger::{VERSION_18, VERSION_19, Version};
 use tollgate_wire::{
     Buffer, Call, Cluster, LoopId, Node, Response,
     frame::{
@@ -20,6 +21,7 @@ use tollgate_wire::{
         ServerFrame, StreamId,
     },
     spare::{PATCH_BYTES_MAX, Patch, Purpose, SPARE_RETRY_GAP, Turn, Turns},
+    trunk::{Branch, BranchId},
 };
 use uuid::Uuid;
 
@@ -72,6 +74,12 @@ pub(crate) struct Connection {
     turns: Turns,
     spare: Option<Spare>,
     spare_tried_at: Option<Instant>,
+    has_been_busy: bool,
+    /// Whether its trunk has brought something since it was last read.
+    is_patched: bool,
+    /// Its place on its machine's trunk, and whether the server has given it that yet.
+    branch: Option<(Branch, bool)>,
+    trunk_tried_at: Option<Instant>,
 }
 
 struct Stream {
@@ -106,6 +114,10 @@ impl Connection {
             turns: Turns::default(),
             spare: None,
             spare_tried_at: None,
+            has_been_busy: false,
+            is_patched: false,
+            branch: None,
+            trunk_tried_at: None,
         }
     }
 
@@ -182,7 +194,63 @@ impl Connection {
 
     /// When something that has been held back is to be written.
     pub fn next_wake(&self, now: Instant) -> Option<Instant> {
-        self.spacing.held_until(now).or(self.turns.next_wake())
+        let catch_up = self.branch.as_ref().and_then(|(it, _)| it.next_wake());
+        self.spacing.held_until(now).or(self.turns.next_wake()).or(catch_up)
+    }
+
+    pub fn spacing(&self) -> &Spacing {
+        &self.spacing
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.turns.is_lossy
+    }
+
+    pub fn can_have_trunk(&self) -> bool {
+        self.shared_loop().is_some() && self.newest >= Some(VERSION_19)
+    }
+
+    /// Whether it would gain by a trunk, and may ask for one.
+    pub fn wants_trunk(&self, now: Instant) -> bool {
+        self.has_been_busy
+            && self.branch.is_none()
+            && !self.is_lossy()
+            && self.trunk_tried_at.is_none_or(|at| at + SPARE_RETRY_GAP <= now)
+            && self.can_have_trunk()
+            && !self.streams.is_empty()
+    }
+
+    /// Gives its name, and a replica that is in use there.
+    pub fn ask_to_join(&mut self, now: Instant, id: BranchId) -> (u128, &Target) {
+        (self.branch, self.trunk_tried_at) = (Some((Branch::new(id), false)), Some(now));
+        (self.name, &self.streams.values().next().expect("it wanted a trunk").target)
+    }
+
+    pub fn has_branch(&self) -> bool {
+        self.branch.is_some()
+    }
+
+    pub fn is_on_trunk(&self) -> bool {
+        matches!(self.branch, Some((_, true)))
+    }
+
+    pub fn leave_trunk(&mut self) {
+        if self.branch.take().is_some() {
+            self.spare_tried_at = None;
+        }
+    }
+
+    /// Takes a copy that its trunk has brought, if that is for this connection.
+    pub fn take_patch(&mut self, id: BranchId, patch: &Patch) -> bool {
+        let Some((branch, is_joined)) = self.branch.as_mut().filter(|(it, _)| it.id == id) else {
+            return false;
+        };
+        if !std::mem::replace(is_joined, true) {
+            (self.spare, self.turns) = (None, Turns::default());
+        }
+        branch.receive(&mut self.main.input, patch);
+        self.is_patched = true;
+        true
     }
 
     /// Reads each socket once, and passes on each whole frame. The replicas whose streams the server
@@ -196,7 +264,10 @@ impl Connection {
     ) -> Poll<Result<(), Loss>> {
         let patched = self.spare.as_mut().map(|spare| spare.poll_read(cx, &mut self.main.input));
         let read = self.main.poll_read(cx)?;
+        self.branch.iter_mut().for_each(|(it, _)| it.note_read(&mut self.main.input));
+        let is_patched = std::mem::take(&mut self.is_patched);
         match patched {
+            None | Some(Poll::Pending) if is_patched => {}
             None | Some(Poll::Pending) => ready!(read),
             Some(Poll::Ready(Ok(()))) => {}
             Some(Poll::Ready(Err(_))) => self.spare = None,
@@ -233,9 +304,7 @@ impl Connection {
 
     /// Writes what is queued, unless it is too soon.
     pub fn poll_write(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<(), Loss>> {
-        if self.last_stream > STREAM_MAX {
-            return Poll::Ready(Err(Loss::Broken("its connection has run out of streams".into())));
-        }
+        self.check_streams()?;
         if self.spacing.held_until(now).is_some() {
             return Poll::Ready(Ok(()));
         }
@@ -243,7 +312,9 @@ impl Connection {
         let is_spare_lossy = self.spare.as_mut().is_some_and(|it| it.socket.watch_losses(now));
         self.turns.is_lossy = self.main.watch_losses(now) || is_spare_lossy;
         self.spacing.watch_queues(now, || self.main.queueing());
-        if self.spacing.note_written(now) || self.turns.is_lossy {
+        let is_busy = self.spacing.note_written(now);
+        self.has_been_busy |= is_busy;
+        if is_busy || self.turns.is_lossy {
             self.try_for_spare(cx, now);
         }
         loop {
@@ -261,6 +332,38 @@ impl Connection {
                 return Poll::Ready(Ok(()));
             }
         }
+    }
+
+    /// Writes what is queued by way of its `trunk`, whose next write `has_requests` of some connection.
+    pub fn poll_write_by(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Instant,
+        trunk: &mut Socket,
+        has_requests: bool,
+    ) -> Poll<Result<(), Loss>> {
+        self.check_streams()?;
+        self.turns.is_lossy = self.main.watch_losses(now);
+        self.spacing.watch_queues(now, || trunk.queueing());
+        self.spacing.note_written(now);
+        if has_requests {
+            self.spacing.note_shared_write(now);
+        }
+        loop {
+            self.take_from_backlogs();
+            let (branch, _) = self.branch.as_mut().expect("it is on the trunk");
+            if branch.send(now, &self.main.output, &mut trunk.output) || self.main.is_unflushed() {
+                ready!(self.main.poll_write(cx))?;
+            }
+            if self.backlogged.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
+
+    fn check_streams(&self) -> Result<(), Loss> {
+        let run_out = || Loss::Broken("its connection has run out of streams".into());
+        if self.last_stream > STREAM_MAX { Err(run_out()) } else { Ok(()) }
     }
 
     fn take_from_backlogs(&mut self) {
@@ -304,7 +407,7 @@ impl Spare {
 }
 
 /// The server's welcome and the newest version that it speaks, once that is all there.
-fn pop_welcome(input: &mut Buffer) -> Result<Option<(Accepted, Version)>, Loss> {
+pub(crate) fn pop_welcome(input: &mut Buffer) -> Result<Option<(Accepted, Version)>, Loss> {
     let welcome = input.pop_frame::<ClientWelcome>(FRAME_BYTES_MAX).map_err(|_| {
         Loss::Mismatch("it is no replica, or it has TLS and the cluster file does not".into())
     })?;

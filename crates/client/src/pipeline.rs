@@ -207,10 +207,10 @@ impl Pipeline {
         });
     }
 
-    /// Over how many connections it reaches the leaders that it has found.
+    /// Over how many connections it reaches the leaders that it has found, once it is busy.
     pub fn connections_to_leaders(&self) -> usize {
         let leaders = (0..).zip(&self.shards).filter_map(|(shard, it)| {
-            self.pool.connection_of(Node { shard, seat: it.standing().leader?.1 })
+            self.pool.socket_of(Node { shard, seat: it.standing().leader?.1 })
         });
         BTreeSet::from_iter(leaders).len()
     }

@@ -7,10 +7,14 @@
 //! - If a dial is under way that may reach that loop, the stream waits for what it finds.
 //! - Otherwise the stream's own port is dialled.
 //!
-//! That dial may have reached a paused process, which must not hold up its neighbours. So streams
+//! Busy connections to the loops of one server also share a [trunk](trunks).
+//!
+//! A dial may have reached a paused process, which must not hold up its neighbours. So streams
 //! that wait send *probes*: dials to their own ports, which carry no calls and so can be dropped if
 //! the server turns out to be shared. The time between probes doubles, which bounds how many a paused
 //! shared server gets. A dial that fails speaks only of the replica that was dialled.
+
+mod trunks;
 
 use std::{
     mem,
@@ -24,6 +28,7 @@ use rand::seq::IteratorRandom;
 use slab::Slab;
 use tollgate_wire::{Call, Cluster, LoopId, Node, Refusal, Response, frame::StreamId};
 
+use self::trunks::{TRUNK, Trunk};
 use crate::{
     agenda::Agenda,
     connection::{Connection, Incoming},
@@ -86,6 +91,7 @@ struct Machine {
     connections: Vec<Key>,
     /// Oldest first.
     waiting: Vec<Node>,
+    trunk: Option<Trunk>,
 }
 
 struct Pooled {
@@ -159,8 +165,14 @@ impl Pool {
         }
     }
 
-    /// A number for the connection that has the stream to `node`, if that is open.
-    pub fn connection_of(&self, node: Node) -> Option<Key> {
+    /// A number for the socket that would take a busy stream to `node`, if that stream is open.
+    pub fn socket_of(&self, node: Node) -> Option<Key> {
+        let key = self.connection_of(node)?;
+        let Pooled { connection, machine, .. } = &self.connections[key];
+        Some(if connection.can_have_trunk() { TRUNK | machine } else { key })
+    }
+
+    fn connection_of(&self, node: Node) -> Option<Key> {
         if let Stream::Open(key, _) = self.stream(node) { Some(*key) } else { None }
     }
 
@@ -249,7 +261,10 @@ impl Pool {
         keys.sort_unstable();
         keys.dedup();
         for key in keys {
-            self.read_connection(now, key, &mut take);
+            match key & TRUNK {
+                0 => self.read_connection(now, key, &mut take),
+                _ => self.read_trunk(now, key & !TRUNK, &mut take),
+            }
         }
     }
 
@@ -261,12 +276,22 @@ impl Pool {
         }
         self.to_write.advance(now);
         while let Some(key) = self.to_write.pop_ready() {
-            let Some(Pooled { connection, waker, .. }) = self.connections.get_mut(key) else {
+            let Some(Pooled { connection, waker, machine }) = self.connections.get_mut(key) else {
                 continue;
             };
+            if connection.is_on_trunk() {
+                let machine = *machine;
+                self.write_trunk(now, machine);
+                continue;
+            }
             match connection.poll_write(&mut Context::from_waker(waker), now) {
                 Poll::Ready(Err(loss)) => self.fail(key, &loss),
-                _ => self.to_write.schedule(key, connection.next_wake(now)),
+                _ => {
+                    self.to_write.schedule(key, connection.next_wake(now));
+                    if connection.wants_trunk(now) {
+                        self.seek_trunk(now, key);
+                    }
+                }
             }
         }
         if !self.lost.is_empty() {
@@ -393,6 +418,10 @@ impl Pool {
         let Pooled { connection, machine, .. } = self.connections.remove(key);
         self.machines[machine].connections.retain(|&other| other != key);
         self.to_dispatch.mark_ready(machine);
+        let mut others = self.machines[machine].connections.iter();
+        if !others.any(|&it| self.connections[it].connection.has_branch()) {
+            self.machines[machine].trunk = None;
+        }
         connection
     }
 
@@ -411,7 +440,13 @@ impl Pool {
         let is_it = |known: &Machine| known.name == listed.name && known.host == listed.host;
         self.machines.iter().position(is_it).unwrap_or_else(|| {
             let (name, host) = (listed.name.clone(), listed.host.clone());
-            self.machines.push(Machine { name, host, connections: vec![], waiting: vec![] });
+            self.machines.push(Machine {
+                name,
+                host,
+                connections: vec![],
+                waiting: vec![],
+                trunk: None,
+            });
             self.machines.len() - 1
         })
     }

@@ -46,6 +46,11 @@ impl Socket {
         self.output.is_empty() && !self.unflushed
     }
 
+    /// Whether a write has begun, and the socket has had no room to end it.
+    pub fn is_unflushed(&self) -> bool {
+        self.unflushed
+    }
+
     /// Says whether its path has lately lost a packet.
     pub fn watch_losses(&mut self, now: Instant) -> bool {
         if let SocketIo::Open(stream) = &self.socket {

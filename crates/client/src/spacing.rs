@@ -118,7 +118,25 @@ impl Spacing {
 
     /// Until when the requests that are queued are held back.
     pub fn held_until(&self, now: Instant) -> Option<Instant> {
-        let is_crowded = self.written - self.answered >= CROWD as u64;
+        self.held_among(now, self.unanswered())
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.is_queued
+    }
+
+    pub fn unanswered(&self) -> u64 {
+        self.written - self.answered
+    }
+
+    /// Its trunk has been written, perhaps with nothing of its own.
+    pub fn note_shared_write(&mut self, now: Instant) {
+        self.written_at = Some(now);
+    }
+
+    /// As [`held_until`](Self::held_until), if all on its trunk have so many writes `unanswered`.
+    pub fn held_among(&self, now: Instant, unanswered: u64) -> Option<Instant> {
+        let is_crowded = unanswered >= CROWD as u64;
         // Every second write goes by the spare.
         let crowded_gap = CROWDED_GAP.max(tcp::write_gap(self.quickest) / 2).max(self.queues.gap());
         let gap = if is_crowded { self.gap_min.max(crowded_gap) } else { self.gap_min };

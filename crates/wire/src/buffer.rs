@@ -40,6 +40,11 @@ impl Buffer {
     }
 
     /// Appends `bytes`.
+    /// Where in the stream its bytes end.
+    pub fn end(&self) -> u64 {
+        self.offset + self.len() as u64
+    }
+
     pub fn extend(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }
@@ -47,7 +52,7 @@ impl Buffer {
     /// Appends whatever is new of `bytes`, which are the stream's from `offset` on. If they would
     /// leave a gap, none is taken.
     pub fn merge(&mut self, offset: u64, bytes: &[u8]) {
-        let known = (self.offset + self.len() as u64).checked_sub(offset);
+        let known = self.end().checked_sub(offset);
         let new = known.and_then(|known| bytes.get(usize::try_from(known).ok()?..));
         self.extend(new.unwrap_or_default());
     }

@@ -39,6 +39,7 @@ pub mod tls;
 mod token;
 mod trial;
 mod trouble;
+pub mod trunk;
 pub mod upgrade;
 
 pub use bounds::BoundsChange;

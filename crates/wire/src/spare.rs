@@ -47,6 +47,8 @@ pub enum Purpose {
     Main(u128),
     /// It carries patches.
     Spare(u128),
+    /// It is a [trunk](crate::trunk), whose first branch has this name. Since version 19.
+    Trunk(u128),
 }
 
 /// A copy of part of the main connection's stream.

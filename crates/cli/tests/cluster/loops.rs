@@ -1,6 +1,10 @@
 //! Servers that have different numbers of event loops.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -17,14 +21,20 @@ fn loop_threads(pid: u32) -> usize {
     names.filter(|name| name.starts_with("loop-")).count()
 }
 
-#[tokio::test]
-async fn each_server_comes_back_with_another_number_of_loops_and_nothing_is_lost() {
-    let tools = TempDir::new().unwrap();
-    let [binary, count] = ["tollgate", "count"].map(|name| tools.path().join(name));
+/// Gives a binary whose servers have as many loops as a file says, and that file.
+pub fn with_two_loops(dir: &Path) -> [PathBuf; 2] {
+    let [binary, count] = ["tollgate", "count"].map(|name| dir.join(name));
     let script = format!("#!/bin/sh\nTOLLGATE_LOOPS=$(cat {count:?}) exec {BINARY} \"$@\"\n");
     fs::write(&binary, script).unwrap();
     fs::set_permissions(&binary, fs::Permissions::from_mode(0o755)).unwrap();
     fs::write(&count, "2").unwrap();
+    [binary, count]
+}
+
+#[tokio::test]
+async fn each_server_comes_back_with_another_number_of_loops_and_nothing_is_lost() {
+    let tools = TempDir::new().unwrap();
+    let [binary, count] = with_two_loops(tools.path());
     let dev = Dev::start_with(8, 3, |config| {
         (config.binary, config.machines, config.secure) = (binary, Some(3), true);
         config.settings.snapshot_bytes = 16 << 10;

@@ -37,5 +37,6 @@ mod supervision;
 mod suspend;
 mod synced_names;
 mod tiers;
+mod trunk;
 mod users_text;
 mod versions;

@@ -17,7 +17,7 @@ use crate::harness::{Dev, PATIENCE, patiently, payment, until};
 
 /// What becomes of a connection's bytes, in both directions.
 #[derive(Clone, Copy, PartialEq)]
-enum Path {
+pub enum Path {
     Open,
     Stalled,
     Cut,
@@ -40,7 +40,7 @@ fn relay(listener: TcpListener, port: u16, paths: [watch::Receiver<Path>; 2]) ->
     JoinSet::from_iter([relay])
 }
 
-async fn carry(
+pub async fn carry(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     mut path: watch::Receiver<Path>,

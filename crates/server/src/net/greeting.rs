@@ -94,7 +94,11 @@ impl<M: Message> Network<M> {
         connection.output.push_frame(&welcome);
         self.unauthenticated_callers.remove(&id);
         self.plan_write(id);
-        if let Party::Unconfirmed(peer) = party { self.receive_peer(now, id, peer) } else { Ok(()) }
+        match party {
+            Party::Unconfirmed(peer) => self.receive_peer(now, id, peer),
+            Party::Trunk(_) => Err(Hangup::Shared),
+            _ => Ok(()),
+        }
     }
 
     fn identify(&mut self, now: Instant, id: Id, hello: Hello) -> Result<Party, String> {
@@ -110,6 +114,10 @@ impl<M: Message> Network<M> {
                 Ok(Party::Unconfirmed(peer))
             }
             (None, Some(Purpose::Spare(name))) => self.add_spare(id, name),
+            (None, Some(Purpose::Trunk(name))) => Ok(Party::Trunk(
+                self.find_branch(name)
+                    .ok_or("there is no room for a trunk, or no client for it")?,
+            )),
             (None, Some(Purpose::Main(name))) => self.add_client(now, id, Some(name)),
             (None, None) => self.add_client(now, id, None),
         }

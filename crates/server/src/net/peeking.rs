@@ -24,7 +24,7 @@ use super::{Message, Network};
 /// A socket keeps fewer bytes than this, of at most so many peeks, and for about this long.
 const PEEKED_BYTES_MAX: usize = 8 << 10;
 const PEEKS_MAX: u8 = 15;
-const PEEKED_FOR: Duration = Duration::from_millis(50);
+pub const PEEKED_FOR: Duration = Duration::from_millis(50);
 
 /// Makes all the reads of one socket.
 #[derive(Default)]

@@ -62,7 +62,7 @@ impl Spacing {
         output: &Buffer,
         delay: impl FnOnce() -> Duration,
     ) {
-        if mem::replace(&mut self.watched, end_of(output)) < self.watched {
+        if mem::replace(&mut self.watched, output.end()) < self.watched {
             self.queues.note_write(now, delay);
         }
     }
@@ -74,7 +74,7 @@ impl Spacing {
 
     /// Until when what is new in `output` must wait. If it need not, it counts as written.
     pub fn hold(&mut self, now: Instant, output: &Buffer) -> Option<Instant> {
-        let end = Some(end_of(output)).filter(|&end| end > self.written)?;
+        let end = Some(output.end()).filter(|&end| end > self.written)?;
         let sparing_gap = || (self.round_trip / SPARING_GAPS_PER_TRIP).min(SPARING_GAP_MAX);
         let queue_gap = (!self.is_hurried).then(|| self.queues.gap());
         let gap = self.gap.max(queue_gap).max(self.is_sparing.then(sparing_gap));
@@ -85,10 +85,6 @@ impl Spacing {
         (self.written, self.written_at, self.is_hurried) = (end, Some(now), false);
         None
     }
-}
-
-fn end_of(output: &Buffer) -> u64 {
-    output.offset() + output.len() as u64
 }
 
 #[cfg(test)]

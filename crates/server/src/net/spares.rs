@@ -72,7 +72,7 @@ impl<M: Message> Network<M> {
         spare.into_iter().for_each(|spare| self.close(now, spare, Hangup::Closed));
     }
 
-    fn is_crowded(&self) -> bool {
+    pub(super) fn is_crowded(&self) -> bool {
         self.clients >= self.clients_max / 2
     }
 
@@ -84,7 +84,7 @@ impl<M: Message> Network<M> {
         };
         let main = self.connections.iter_mut().find(|(_, each)| is_named(each.party, each.name));
         let (&main, connection) = main
-            .filter(|(_, main)| main.spare.is_none() && !is_crowded)
+            .filter(|(_, main)| main.spare.is_none() && main.on_trunk.is_none() && !is_crowded)
             .ok_or("there is no room for a spare, or no client that it could belong to")?;
         connection.spare = Some(id);
         let (owner, is_servers) = (connection.owner, connection.party.is_server());

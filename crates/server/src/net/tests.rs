@@ -24,6 +24,7 @@ mod loops;
 mod lossy;
 mod overload;
 mod shared;
+mod trunks;
 mod unauthenticated;
 
 const PATIENCE: Duration = Duration::from_secs(30);
