@@ -336,6 +336,18 @@ def test_the_status_warns_if_only_the_history_cannot_be_written(tmp_path):
         assert shop.get(f"transfers/{order}")["status"] == "completed"
 
 
+def test_a_new_store_is_not_blamed_for_the_last_ones_failure(tmp_path):
+    with dev_cluster(*SHAPE, f"--store=file://{tmp_path}/old") as dev:
+        shop = Shop(dev)
+        shop.open()
+        shutil.move(tmp_path / "old", tmp_path / "away")
+        # The pause between two tries has then grown to 16 s.
+        for _ in range(18):
+            shop.pay(10, to=SELLER, amount=1)
+            time.sleep(1)
+        dev.run(BINARY, "store", "attach", f"file://{tmp_path}/new")
+
+
 def test_a_store_that_is_attached_late_serves_all_that_was_not_forgotten_before(tmp_path):
     with dev_cluster(*SHAPE) as dev:
         shop, began = Shop(dev), now_ms()

@@ -122,6 +122,8 @@ struct Keeper {
     steps: Arc<Mutex<VecDeque<ShelfStep>>>,
     /// It has one at a time, which gives the shelf that it has listed, if it was for that.
     task: Option<JoinHandle<Result<Option<Listed>>>>,
+    /// Where its last task wrote. A store that is attached later inherits no error, and no pause.
+    home: Option<Home>,
     listed: Option<Listed>,
     next_at: Instant,
     pause: Duration,
@@ -176,6 +178,7 @@ impl Keeper {
             reader: Reader::new(Archive { events, leader: Arc::downgrade(&steps) }).into(),
             steps,
             task: None,
+            home: None,
             listed: None,
             next_at: now,
             pause: PAUSE_MIN,
@@ -190,11 +193,16 @@ impl Keeper {
         let copy = &replica.cluster().settings.store_copy;
         self.reader.set_copies(home.iter().map(|it| &it.url).chain(copy).cloned().collect());
         self.end_task(now);
+        if self.task.is_none() && self.home != home {
+            (self.home, self.error) = (home.clone(), None);
+            (self.next_at, self.pause) = (now, PAUSE_MIN);
+        }
+        let error = self.error.clone().filter(|_| self.home == home);
         let step = self.next_step(replica.books(), home.is_some());
         let is_idle = step.is_none() && self.task.is_none() && now >= self.next_at;
         let Some(shelving) = replica.shelving() else { return };
         shelving.reader = Some(self.reader.clone());
-        (shelving.step, shelving.error) = (step, self.error.clone());
+        (shelving.step, shelving.error) = (step, error);
         let now_ms = shelving.wall_ms;
         if is_idle && let Some(shelf) = replica.books().shelf() {
             self.begin_task(now, replica, shelf, home, now_ms);
