@@ -105,4 +105,5 @@ The fast tail rose and fell with that of a bare ping to the leaders. Much of tha
 - A handover downgrades instant payments, and so refuses those that forbid a downgrade.
 - A move that is made with the command is checked against the homes, but the shard itself does not check it.
 - While a region returns, the tails are longer. Each leader's handover stalls its shard for about 100 ms, and we have not separated that from catching up.
+- On real machines in three regions, a leader that balancing moved stalled its shard for 145 to 290 ms. The strain that is worth a move does not grow with the distance, and perhaps should.
 - A decline takes 70 ms here.
