@@ -26,7 +26,15 @@ These are single runs of `compare/loss.py` without loss: five servers, ten shard
 | by default, in two earlier runs | 100%, 99.9% | 14, 14 ms | 7, 8 ms |
 | with the option | 99.9% | 9 ms | 9 ms |
 
-By default the `national` mix had 99.8% and 16 ms, and `wallet` at a round trip of 30 ms had 100% and 105 ms, beside 68 ms for fast payments. Neither has a figure with the option, for the reason below.
+By default the `national` mix had 99.8% and 16 ms, and `wallet` at a round trip of 30 ms had 100% and 105 ms, beside 68 ms for fast payments. Those runs had no figure with the option, for the reason below.
+
+Later runs of `6728c968` had [a punctual test network](lost-packets.md#the-second-round). Every class was at least 99.9% on time in each. Cells are p99s in ms.
+
+| | declines by default | with the option | fast payments beside those |
+|---|---|---|---|
+| `wallet`, three runs | 14, 14, 14 | 7, 7, 7 | 7, 7, 7 |
+| `national`, three runs | 14, 14, 14 | 8, 8, 7 | 8, 7, 7 |
+| `wallet` in three regions with homes, one run | 73.7 | 37.1 | 37.1 |
 
 With one shard of four down, on a busy machine with `dev --rtt 2ms`, Python's client sent 500 such overdrafts in turns with fast payments. Their medians were 5.9 and 5.8 ms, as with all shards up. Their p99s were 17 and 13 ms, and 12 each with all up.
 

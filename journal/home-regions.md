@@ -79,7 +79,11 @@ Those are about 2% of the instant tier, and so they alone set its p99. `bench` n
 | | all instant | funded at home | funded from afar | fast |
 |---|---|---|---|---|
 | three runs | 0.6 / 16.0 to 16.1 | 0.5 / 2.6, 4.7, 2.9 | 16.4 / 17.9 to 18.0 | 34.6 / 37.6, 39.2, 37.6 |
+| one run of `6728c968`, whose test network has its own cores | 0.5 / 16.1 | 0.5 / 1.1 | 16.3 / 17.7 | 34.6 / 36.9 |
 | `--onward 0`, one run | 0.5 / 1.9 | | none | 34.3 / 36.9 |
+
+Two of the three runs went on to lose a region. They stalled for 531 and 522 ms, and all leaders were home 6.0 and 6.5 s after its return. Both histories of each were accepted.
+Over those 14 s of return, the p99 was 6.8 and 12 ms for instant payments at home, and 40 and 44 for fast ones.
 
 A spend from afar thus waits for the crossing and at most 3 ms more. A ticket that the payee's shard could check would save that wait, but only for a client that outruns the offer. It was not built.
 

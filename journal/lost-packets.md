@@ -52,7 +52,17 @@ The network now has that priority and cores of its own.
 
 **Cubic's window was too small at 2 ms too.** We had reckoned with twelve packets, by the usual formula. But a window grows only while it is full, and every loss cuts it, so a stream that is mostly thin ends with three to seven. Up to 72 KB of a payroll then waited in the kernel.
 BBR is now used from a round trip of 1 ms, and not 6. Its windows were 26 to 206 packets. Below 1 ms, four packets carry a burst, and BBR is untried.
-With a punctual network, the safe tier's p99 was 16 to 18 ms in four loads with cubic, and 14 to 18 in six with BBR.
+
+These are the runs of `6728c968`, with the network on its own cores. Each had a fresh cluster, but the two with cubic shared one.
+
+| | worst class, % on time | safe payments' p99, ms |
+|---|---|---|
+| 2 ms, 1% | 99.8, 99.9, 99.6 | 16, 15, 16 |
+| the same with cubic | 99.8, 99.7 | 17, 18 |
+| 30 ms, 0.1% | 99.8, 99.9, 99.9 | 133, 132, 133 |
+
+**So the test network explains the misses, and cubic holds too on a punctual one.** BBR by itself gains about 2 ms of a safe payment's 20. With priority alone, that p99 was 16 to 18 ms in four loads with cubic, and 14 to 18 in six with BBR.
+On the late network BBR missed all five of its loads. At 2 ms it has not been tried on real machines, nor at a higher rate. The first table of this page is from the late network too.
 
 **What failed.** Sending every write both ways at once took 3.0 packets for a transfer, and not 2.2. It gave 97.3 and 93.7, on the late network. Restarting BBR every 0.5 s changed nothing at 30 ms.
 
