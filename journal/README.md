@@ -95,7 +95,7 @@ in the repository.
 | [shorter-waits](shorter-waits.md) | Shorter gaps between rounds, rarer roll calls and a brief spin; the profile of a burst and of 256 shards |
 | [real-machines](real-machines.md) | What separate machines show of regions, lost packets, the two targets and a power cut |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: each phase and each leg of a request beside its limit, and the rate at which it breaks |
-| [queueing](queueing.md) | Why a client spaces its writes by the delay in the queues and a server does not, and what did not help a payroll |
+| [queueing](queueing.md) | Why clients and servers space their writes by the delay in the queues, why eight cores get one loop, and what did not help a payroll |
 | [fewer-packets](fewer-packets.md) | A small machine has fewer loops, distant writes are spaced, and acknowledgments wait for a write |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [sources](sources.md) | Third shards' commits are one vector for each leader and one op for each entry; the cost was in their leaders, and not in the ops |
