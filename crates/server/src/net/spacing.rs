@@ -22,6 +22,8 @@ const SPARING_GAP_MAX: Duration = Duration::from_micros(500);
 const BULK_BYTES: u64 = 32 << 10;
 /// A connection with another server is busy if it would be written to so often in a span of its watch.
 const BUSY_WRITES: u32 = 14;
+/// On a shorter path, such as loopback, a delay only shows that the other end waits for a core.
+const WATCHED_ROUND_TRIP_MIN: Duration = Duration::from_micros(300);
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -63,7 +65,8 @@ impl Spacing {
         delay: impl FnOnce() -> Duration,
     ) {
         if mem::replace(&mut self.watched, output.end()) < self.watched {
-            self.queues.note_write(now, delay);
+            let is_watched = self.round_trip >= WATCHED_ROUND_TRIP_MIN;
+            self.queues.note_write(now, || if is_watched { delay() } else { Duration::ZERO });
         }
     }
 
@@ -122,7 +125,12 @@ mod tests {
     }
 
     /// How many writes the last of 200 ms take, with a frame in each so many µs, of which some may be pressing.
-    fn writes_in_queues(apart_us: u32, delay_ms: u64, pressing_every: u32) -> usize {
+    fn writes_in_queues(
+        round_trip_us: u64,
+        apart_us: u32,
+        delay_ms: u64,
+        pressing_every: u32,
+    ) -> usize {
         let (start, mut spacing, mut output) =
             (tollgate_wire::clock::now(), Spacing::default(), Buffer::default());
         let is_written = |step: &u32| {
@@ -131,6 +139,7 @@ mod tests {
             if step.is_multiple_of(pressing_every) {
                 spacing.hurry();
             }
+            spacing.measure(now, 1, || Duration::from_micros(round_trip_us));
             spacing.watch_queues(now, &output, || Duration::from_millis(delay_ms));
             spacing.hold(now, &output).is_none() && *step * apart_us >= 100_000
         };
@@ -140,8 +149,9 @@ mod tests {
     #[test]
     fn in_queues_a_busy_connection_waits_for_a_gap_or_an_acknowledgment() {
         let cases = [(200, 1, 0), (200, 9, 0), (200, 9, 5), (1_600, 9, 0)];
-        let counts = cases.map(|(apart, delay, every)| writes_in_queues(apart, delay, every));
+        let counts = cases.map(|(apart, delay, every)| writes_in_queues(800, apart, delay, every));
         assert_eq!(counts, [500, 50, 100, 62]);
+        assert_eq!(writes_in_queues(20, 200, 9, 0), 500, "on loopback");
     }
 
     #[test]
