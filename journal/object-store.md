@@ -59,7 +59,7 @@ A release build ran the `wallet` mix at 10,000/s for 12 s, on three servers with
 | of that, the thread for the log | 0.36 to 0.43 |
 | and the thread for bases and events | 0.72 to 0.95 |
 
-The totals differ by 0.4%, and single pairs by -16% to +16%, so they cannot resolve 5%. The store's own threads take 1.1 to 1.3 µs, or about 1%, and 2% of the 64 µs of the best layout. The loops' copy of each entry was not measured apart. The held rate, and the cost with S3's signatures and TLS, were not measured either. A transfer took 86 to 89 bytes of log, and about 75 of events.
+The totals differ by 0.4%, and single pairs by -16% to +16%, so they cannot resolve 5%. The store's own threads take 1.1 to 1.3 µs, or about 1%, and 2% of the 64 µs of the best layout. The loops' copy of each entry was not measured apart. The cost with S3's signatures and TLS was not measured either, and the held rate only [later](an-hour-with-a-store.md#what-a-store-costs-the-main-job). A transfer took 86 to 89 bytes of log, and about 75 of events.
 
 Nothing is compressed. zstd would leave 55%, measured beforehand, and the history is meant to become Parquet.
 

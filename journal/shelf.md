@@ -18,9 +18,9 @@ None of the others was built. The sort spills to a file that has no name. If tha
 
 The plan was to name files by their events, and have every replica check the name. Instead each attempt has a random folder, and the op carries hashes. So a deposed leader or a clone overwrites nothing, no reader lists anything, and a doubling or a restore needs no code: the books go with the shard, and name the old folders. The price is that a glob can find rows twice, so DuckDB reads `files.csv`.
 
-Tollgate never reads a Parquet footer. The crate writes no checksums, so an index of ours has the hash of each row group's last column, which repeats the row in our own encoding. Damage in the other columns shows only to DuckDB. The books list at most 15 nodes of each level, so a writer never has to read the store, and one lost object does not stop the retention.
+Tollgate never reads a Parquet footer. The crate writes no checksums, so an index of ours has the hash of each row group's last column, which repeats the row in our own encoding. `store fetch` [checks the other bytes too](bugs/bug-516-a-check-passed-a-damaged-footer.md). The books list at most 15 nodes of each level, so a writer never has to read the store, and one lost object does not stop the retention.
 
-Balances come from a pass over all unstored events, which takes the frozen books back to the shelf's end. That map has each wallet that those events touch, and no budget counts it.
+Balances come from a pass over all unstored events, which takes [a copy of the present ones](an-hour-with-a-store.md#memory) back to the shelf's end.
 
 ## Old IDs
 
@@ -43,7 +43,7 @@ A refund waits for its payment in its wallet's line, where a hung store would ha
 
 ## What it costs
 
-All figures are of a debug build, which is optimised at level 1, on four cores of a crowded machine.
+[Later figures](an-hour-with-a-store.md) are of release builds. All those here are of a debug build, which is optimised at level 1, on four cores of a crowded machine.
 
 One shard took 4,000 payments a second for a minute, with a volume every 2 s. So 30 volumes stood for a month. They were in SeaweedFS, behind a proxy that delayed each read by 20 ms. The server was restarted before each read, so it had nothing in memory.
 
@@ -61,7 +61,7 @@ A volume takes three reads whatever its size, so a day's should cost the same, w
 
 A volume of 3.2 million events with 6.0 million entries took 27 s of one thread in each of two runs, or 8.5 µs an event, and 100 and 111 MB of memory. It had 33 bytes an event by number, 190 in entries, and 9 in keys. zstd would leave less than Snappy does, but needs a C library. DuckDB added up its entries in 0.24 s, and `export` wrote 7.2 million rows in 19 s. What a volume does to the latency of payments was not measured.
 
-A restore reads only the events that its base remembers. In one run it took 9.5 s and wrote 186 MB before that volume's events were forgotten, and 3.7 s and 44 MB afterwards, with more history. It still lists all of `events/`.
+A restore reads only the events that its base remembers. In one run it took 9.5 s and wrote 186 MB before that volume's events were forgotten, and 3.7 s and 44 MB afterwards, with more history.
 
 `tests/test_refunds_under_faults.py` raced 325,000 refunds of 8,345 payments for 90 s, under a retention of 7 s, while leaders were killed, paused and cut off. No buyer got back more than it had paid, and 100 payments could then be refunded by exactly what was left.
 
@@ -69,5 +69,4 @@ A restore reads only the events that its base remembers. In one run it took 9.5 
 
 - A history with a gap is given up, although the volumes are still there.
 - A key that was dated over a day ahead, before the retention was set, is `expired` until its date has passed.
-- No alert fires if only the history cannot be written. `store status` and `store_failing` show it.
-- The simulator has no store, so it never has a shelf.
+- The simulator's shelf has no files, and never meets a doubling, a restore or a detachment.
