@@ -31,3 +31,51 @@ A client asks for one only from a server of version 19, once two of its connecti
 - **A trunk that dies in silence** delays calls by up to 100 ms, until its losses show.
 - **A packet wakes every sleeping loop**, whoever it is for. We measured no more than three loops.
 - Answers on a trunk are always a quarter of the round trip apart, and 0.5 ms at most. Before, only a busy loop's were.
+
+## What it gains
+
+All runs on one machine had the set-up above, and the host took at most 0.3 cores. [The patch](patches/trunk-runs.patch) has their script, and a switch. These are `378d0b47` with `wallet` at 350,000/s, on three clusters.
+
+| | fast, % on time | safe, % on time | thousands of segments a second | busy cores |
+|---|---|---|---|---|
+| no trunks | 89.4, 95.6, 89.5 | 62, 81, 70 | 598, 664, 600 | 25, 24, 25 |
+| trunks, and so fewer threads in `bench` | 98.5, 97.8, 92.3 | 91, 91, 72 | 337, 330, 304 | 21, 21, 22 |
+
+**Trunks halve the packets, but on one machine their gain in punctuality cannot be told from that of the fewer threads.** In an earlier series, five threads without trunks had 96, 98 and 85% of safe payments on time, against 50% to 97% with the default. They still sent 630,000 segments.
+
+Ten real servers with three loops each took `national` at 100,000/s, in three pairs of runs on very crowded hosts. `bench` had fewer threads with trunks there too.
+
+| medians in ms | instant | fast | safe | the echo, % on time |
+|---|---|---|---|---|
+| no trunks | 14.8, 11.8, 13.2 | 36, 28, 33 | 89, 58, 69 | 7, 16, 12 |
+| trunks | 10.6, 11.3, 10.9 | 26, 27, 25 | 53, 51, 49 | 19, 23, 24 |
+
+A server's own packets fell only from 31,000-33,000 a second to 27,000-30,000. One loop on each server was still much quicker, and it needs no trunk.
+
+## What failed
+
+- **The first build cut most of its trunks at once.** The client took a join that it had yet to write for a full socket, and went back to spares for 10 s. Every test passed, since a trunk may be dropped at any time. We noticed because a server's writes had fallen by a third, where we expected two thirds.
+- **Four switches showed nothing** beside that build, in six runs each at 350,000/s. The mean of safe payments on time was 91% without any. It was 86% with gaps of 0.3 ms on the trunk, 89% with rounds 0.5 ms apart, 83% with half the time for followers after a wait, and 90% with four times their backlog. Single runs ranged from 66% to 100%.
+- **Servers have no trunks between them.** Their loops write in every pass, so writes would meet only if they waited, on each of a safe payment's six hops. Copies would also double the bytes of the log. We did not try it.
+
+## The final comparison
+
+`f6c168bc` and `378d0b47` took turns three times, on 15 shards with three loops on each server. A fresh cluster climbed through these loads for 3 s each. The host took under 1 s of CPU time from each cluster, and no run reported a wrong answer. Cells are the worst class, in percent on time.
+
+| load | `f6c168bc` | `378d0b47` | servers' CPU for a transfer, µs: old, new |
+|---|---|---|---|
+| `wallet`, 200,000/s | 98.3, 99.0, 99.1 | 99.9, 100, 99.9 | 85, 84 |
+| 250,000/s | 95.6, 73, 92 | 99.6, 99.9, 99.4 | 70, 67 |
+| 300,000/s | 87, 55, 47 | 99.5, 99.8, 87 | 58, 57 |
+| 400,000/s | 28, 33, 45 | 62, 70, 42 | 45, 43 |
+| `national`, 100,000/s | 97.2, 97.2, 97.3 | 99.5, 99.4, 99.8 | 169, 168 |
+| 200,000/s | 77, 57, 64 | 81, 81, 76 | 89, 84 |
+| `compare/bursts.py`, 100,000/s | 97.8, 97.0, 97.6 | **60, 95.3, 95.6** | |
+
+Each build had its own `bench`. In the new build's runs, the two at 350,000/s came before `national` and the replay.
+
+## What stands in the way
+
+- **The payroll's one loop.** Without salaries, 400,000/s had 97.5% to 99.3% of safe payments on time, where it had 29% to 60% with them. They come from one wallet at 160,000 a second, which no layout divides.
+- **The one disk.** A sync took 0.55 to 1.1 ms at 350,000/s. In the four runs where it took over 0.8 ms, only 82% to 88% of fast payments were on time, whatever the switches. Their median is over 7 ms, of a budget of 10.
+- **Writes between servers**, which were 150,000 to 210,000 a second, at about 10 µs each. A loop spends whatever it saves on shorter passes, and each pass writes to four peers.
