@@ -73,9 +73,7 @@ pub(crate) fn move_out(dir: &Path) -> io::Result<()> {
     for copy in finished(dir) {
         let place = dir.with_file_name(copy.file_name().expect("it was listed"));
         match fs::rename(&copy, &place) {
-            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
-                fs::remove_dir_all(&copy)?
-            }
+            Err(error) if is_taken(&error) => fs::remove_dir_all(&copy)?,
             moved => moved?,
         }
         for changed in [&place, &copy] {
@@ -83,6 +81,11 @@ pub(crate) fn move_out(dir: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether a renaming failed because its target holds files. File systems differ in how they say so.
+fn is_taken(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::DirectoryNotEmpty | io::ErrorKind::AlreadyExists)
 }
 
 /// The folder beside `dir` whose replica has yet to make the copy `node` there, if there is one. Until it has,
@@ -101,4 +104,18 @@ pub fn awaited_original(dir: &Path, cluster: &Cluster, node: Node) -> Option<Pat
         let is_awaited = is_due || finished(&folder).any(|it| it.ends_with(&own_name));
         (is_awaited && !dir.join(SERVER).exists()).then_some(folder)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    /// Bug 523. The first is that of ext4, and the second that of XFS.
+    #[test]
+    fn a_taken_place_has_either_of_two_errors() {
+        let errors = [Errno::NOTEMPTY, Errno::EXIST, Errno::IO];
+        assert_eq!(errors.map(|it| is_taken(&it.into())), [true, true, false]);
+    }
 }
