@@ -690,4 +690,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [520](bugs/bug-520-a-probe-closed-behind-its-stream.md) | The client panicked while a cluster grew |
 | [521](bugs/bug-521-old-refund-took-a-stale-reply.md) | The refund of an old key took a stale reply |
 | [522](bugs/bug-522-new-mode-before-a-doubling.md) | A new mode before a doubling stopped every upper half |
+| [523](bugs/bug-523-taken-folder-on-xfs.md) | On XFS, a replica that had to drop a copy crashed for ever |
 | [524](bugs/bug-524-cluster-file-from-before-a-doubling.md) | A cluster file from before a doubling broke incremental backups |
+| [526](bugs/bug-526-holder-that-could-not-resign.md) | A holder that has rejoined while a peer was away cannot resign (open) |

@@ -31,3 +31,4 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A healthy shard refuses a move](../../docs/known-issues.md#a-healthy-shard-refuses-a-move) | no fix, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_most_others_are_away` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
 | [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause` |
+| [Faults strike during a move](../../docs/known-issues.md#faults-strike-during-a-move) | open, [bug 526](bug-526-holder-that-could-not-resign.md) | `an_heir_can_resign_in_its_turn` |

@@ -139,3 +139,27 @@ fn a_holder_that_nobody_follows_rejoins() {
     shard.crash(0);
     assert!(shard.try_commit(ms(3_000)).is_some());
 }
+
+/// Bug 526, which is open. Its floor came while a peer was away, and no election has skipped the terms that it
+/// may have forgotten.
+#[test]
+#[should_panic(expected = "the heir has not resigned")]
+fn an_heir_can_resign_in_its_turn() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    let first = resign_last_seat(&mut shard);
+    [1, 2].into_iter().for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    shard.act(0, |process, now| process.consensus.hold_elections(now + ms(5_000)));
+    shard.commit();
+    shard.start(1);
+    shard.run(ms(5_000));
+    assert_eq!(shard.oracle.leaders.len(), 1);
+
+    let second = shard.replace(2);
+    shard.cut(&[second], &[0, 1]);
+    assert!(shard.resign(first, second), "the heir has not resigned");
+    shard.run(ms(100));
+    [0, first].into_iter().for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    assert!(shard.try_commit(ms(3_000)).is_some());
+}
