@@ -75,7 +75,7 @@ in the repository.
 | [memory-budget](memory-budget.md) | A server has one memory budget, copies a few snapshots at a time, and sends the cluster file once to each other server |
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | [recovery](recovery.md) | After a restore, one command applies recorded outcomes and decides nothing (bugs 433 and 472) |
-| [an-hour-with-a-store](an-hour-with-a-store.md) | Nothing drifts in an hour with a store and a retention, but a store costs more than 5% near the peak |
+| [an-hour-with-a-store](an-hour-with-a-store.md) | Nothing drifts in an hour with a store and a retention, and storing the history takes 8% more CPU |
 | [shelf](shelf.md) | Old events are volumes of Parquet, which the books list by hash, and which answer the queries that an archive does |
 | [object-store](object-store.md) | Leaders ship their logs every second, and a restore cuts all shards at one time, pulled back by what each has witnessed |
 | **Speed** | |

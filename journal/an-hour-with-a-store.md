@@ -2,11 +2,11 @@
 
 **The problem.** [The store](object-store.md) and [the shelf](shelf.md) had run only for minutes, in debug builds. They were to keep an hour at 25,000 payments a second as punctual at its end as at its start, to let nothing grow with ten times the history, to give a month's statement in under a second, and to cost the held rate at most 5%.
 
-**The result.** The first three hold. **The last does not.**
+**The result.** The first three hold. **The last is not shown:** 200,000 a second were held as often with a store as without, but its history takes 8% more CPU.
 
 ## The soak
 
-`compare/soak.py` ran `2a2afc24` with five servers, five shards, TLS, a round trip of 2 ms and a million wallets. The retention was two minutes, so each shard stored a volume a minute. The servers and the load had eight cores of a crowded virtual machine. **The data and the store were in a tmpfs**, because builds were saturating the only disk. So syncs cost nothing, and no soak has run on real ones or against S3.
+`compare/soak.py` ran `2a2afc24` with five servers, five shards, TLS, a round trip of 2 ms and a million wallets. The retention was two minutes, so each shard stored a volume a minute. The servers and the load had eight cores of a crowded virtual machine. **The data and the store were in a tmpfs**, because builds were saturating the only disk. So syncs cost nothing, and no soak has run against S3.
 
 Five minutes of load came first, and then the hour without a break. That had 90 million transfers of the `wallet` mix. None was refused or timed out, and every answer and balance was right.
 
@@ -33,6 +33,8 @@ Memory rose by about 40 MiB after the tenth minute. An hour cannot tell whether 
 Each restored cluster was started and audited, and gave the same statement and lookup.
 
 A second soak had the changes below, but for the fix of bug 521, and ran for 3 and 27 minutes. Its median minute was 99.5% on time, and its worst 89%, in which the host took 55 s. Memory stayed between 590 and 643 MiB from the fourth minute on. A replacement took 1.8 to 2.2 s and then 1.9 to 2.0, and a restore 2.7 to 3.1 s and then 2.2 to 2.3.
+
+On real syncs only three minutes were run, with `b3614fc5`, a retention of 30 s, and the store on the same disk of a quiet machine with 32 cores. Each minute was 99.9% on time, and each class at least 99.7%.
 
 ## What an hour cannot show
 
@@ -94,7 +96,15 @@ Fast and safe payments were late first, which pointed at the disk. The sorter ha
 
 So without a store a quiet turn held 250,000 a second. With the log alone it was at the edge at 200,000, and with the history it missed that. The log costs 1% to 3% more CPU, and the history 13%.
 
-Two things count against the store here that a real one would not have. Only the turns without a store followed a rest, which the script has since put right. And a store in memory touches new pages all the time, which stalls a virtual machine. Neither was measured apart, so the true cost is unknown, and **nothing shows that it is within 5%**.
+Two things count against the store here that a real one would not have. Only the turns without a store followed a rest, which the script has since put right. And a store in memory touches new pages all the time, which stalls a virtual machine. So the turns were repeated with `b3614fc5`, after 72 GB of memory had been written to. This time the host took under a second from each.
+
+| | worst class at 200,000/s | fast p99, ms | µs of CPU |
+|---|---|---|---|
+| no store | 97.8, 99.4, 99.7 | 11.7, 9.7, 8.7 | 86.6 |
+| the log and the books | 99.9, 99.5, 99.9 | 8.8, 8.9, 8.3 | 87.1 |
+| the history too | **94.9**, 99.6, 99.7 | 11.4, 9.2, 8.9 | 93.7 |
+
+So the log costs nothing that shows, and the history 8% more CPU, on threads that give way. The rest, the memory and the quieter host were not tried apart. No higher rate was tried again, so **whether the highest held rate falls by more than 5% is open**.
 
 **What to try next.** All five servers begin their volumes at the same moment and at full speed, although a real one has half a day. Pacing the job by how busy the loops are would move its cost out of the peaks. Snappy was a fifth of its CPU before the changes.
 
