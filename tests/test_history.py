@@ -15,6 +15,7 @@ from typing import Any
 
 import duckdb
 import httpx
+import pytest
 from conftest import BINARY, PATIENCE_S, ROOT, Dev, dev_cluster
 from released.cluster import wait_until
 from test_store import s3  # noqa: F401
@@ -187,17 +188,38 @@ class Shop:
 
     def query_as_the_guide_says(self, store: Path) -> None:
         """All that has moved money must have been stored."""
-        [queries] = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/store.md").read_text(), re.S)
-        cluster = self.get("cluster")["id"]
-        queries = queries.replace("/mnt/ledger/CLUSTER", f"{store}/{cluster}").split(";")[:-1]
-        with duckdb.connect() as database:
-            *_, trial, found = [database.execute(it).fetchall() for it in queries]
+        trial, found = run_the_guides_queries(store, self.get("cluster")["id"])
         for wallet, debits, credits, closing in trial:
             if wallet in WALLETS:
                 assert credits - debits == closing == self.get(f"wallets/{wallet}")["final"]
         assert {row[0] for row in trial} >= set(WALLETS) - {CLOSED}
         paid = [row[3] for row in found if row[1] == SELLER and row[4] == 100]
         assert set(self.orders) <= set(paid) and len(paid) == len(set(paid))
+
+
+def run_the_guides_queries(store, cluster):
+    [queries] = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/store.md").read_text(), re.S)
+    queries = queries.replace("/mnt/ledger", str(store)).replace("CLUSTER", cluster)
+    with duckdb.connect() as database:
+        return [database.execute(it).fetchall() for it in queries.split(";")[:-1]][-2:]
+
+
+@pytest.mark.parametrize("is_copied", [True, False])
+def test_the_guide_counts_a_volume_once_although_a_retired_shard_names_its_old_place(
+    tmp_path, is_copied
+):
+    """Bug 525."""
+    volume, new = "a.k/shard-0-of-1/history/000000000000-0123456789abcdef", tmp_path / "new"
+    columns = "wallet, change, balance, event, time, step, id, asset, reference"
+    row = duckdb.sql(f"FROM (VALUES (1, 5, 5, 1, 0, '', '', '', '')) t({columns})")
+    for place, shard in [(tmp_path / "old", "0-of-1"), (new, "0-of-2"), (new, "1-of-2")]:
+        listing = new / f"a.k/shard-{shard}/history/files.csv"
+        listing.parent.mkdir(parents=True)
+        listing.write_text(f"folder,files\n{place}/{volume}/,1\n")
+    for place in [new, tmp_path / "old"][: 1 + is_copied]:
+        (place / volume).mkdir(parents=True)
+        row.write_parquet(f"{place}/{volume}/entries-000000.parquet")
+    assert run_the_guides_queries(new, "a")[0] == [(1, 0, 5, 5)]
 
 
 def test_answers_stay_the_same_through_forgetting_a_doubling_and_a_restore(tmp_path):
