@@ -692,4 +692,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [522](bugs/bug-522-new-mode-before-a-doubling.md) | A new mode before a doubling stopped every upper half |
 | [523](bugs/bug-523-taken-folder-on-xfs.md) | On XFS, a replica that had to drop a copy crashed for ever |
 | [524](bugs/bug-524-cluster-file-from-before-a-doubling.md) | A cluster file from before a doubling broke incremental backups |
+| [525](bugs/bug-525-a-copied-store-counted-twice.md) | The guide's trial balance counted rows twice in a copied store |
 | [526](bugs/bug-526-holder-that-could-not-resign.md) | A holder that has rejoined while a peer was away cannot resign (open) |
