@@ -2,6 +2,40 @@
 
 This has every run of [the check](../outside/README.md), failed ones too. [The promises](../docs/promises.md) give only the current result.
 
+## The check of `b3614fc5`
+
+A model that had written none of the product ran it beside CI, with release builds and the data in memory, at load averages of 48 to 137. Seeds are from 142001.
+**No run failed, and none was repeated.** *Both* means with a process for each replica and on shared servers.
+
+| runs | layouts | result |
+|---|---|---|
+| The usual faults for 80 s, at 196 and 260 payments a second | both | no breach. All 84 forgeries that could be made on one of them were caught |
+| Rollbacks, witnesses, fundings, tokens, cancels, moves and expansions | both | no breach |
+| An upgrade from `f6c168bc`, and `restore_backup` | both | no breach |
+| Floods, a retention of 20 s, and `wipe_majority` | shared | no breach |
+| Hardware, overloads, `wipe_and_found_majority` and `damage_every_log` | processes | no breach |
+| `outside/power-cuts`, 32 cuts in all | both | no violation |
+| The second checker, at 1,000 payments a second | both | 3, no breach. All 35 forgeries that could be made on one were caught |
+| The same through a rolling upgrade from `f6c168bc`, with crashes and one step back | both | no breach |
+| The third checker, at about 1,100 requests a second | both | no breach. All 32 forgeries that could be made on one were caught |
+| The same through such an upgrade | both | no breach |
+| The same through a doubling from 5 shards, and from 10 on ten machines, with a fault during the command | shared | no breach |
+| The 110 usual probes | both | all held |
+| 5 shards on five machines that grow to 20 on ten, and a store that fails without a retention | both | held |
+| Each fault of a store before, between and after two doublings, and then the loss of every disk | shared | held |
+| The other slow probes | processes | 51 held, and that of bug 213 failed as expected |
+| Two doublings with a kill in each pause, 30 times, to look for bug 520 | shared | held |
+
+What limits these runs:
+
+- The probes of growth and of the store send at most a few hundred requests a second. Their store is a stand-in, and its faults last seconds.
+- Each group of faults had one round, and no cluster had more than 20 shards.
+- They were not aimed at the moment in which a seat changes hands, and did not meet [bug 526](bugs/bug-526-holder-that-could-not-resign.md).
+- **Not run** were the drills, their replays, the two probes that take earlier releases, and the third checker through a doubling with a process for each replica.
+
+**Before it,** the same list without the probes, the power cuts and the second checker's forgeries passed on `c7ade73d`, with seeds from 141001. On `295bb69d` the usual probes held in both layouts, and the slow ones on shared servers but for one.
+`power_cuts_do_not_stop_operations` demanded full health after an interrupted `replace`, which now leaves a rotation due. It now allows just that, and demands full health once the command has run again. A second reader agreed.
+
 ## The store, growth and groups
 
 Until now the check knew little of these. No read went beyond a retention, no store failed for long, and no cluster had more than eight shards. A second model that had written none of the code added [the probes](../outside/README.md#direct-probes) `stores`, `growth` and `regions`, and three rules for `banking`.
@@ -12,8 +46,8 @@ Each rule of `stores` and `banking` catches its forgeries in every run. Thirteen
 
 | found | how |
 |---|---|
-| Bug 515: `export` with a cluster file from before a doubling always failed, once history came from the store | The first run with a doubling |
-| Bug 516: `store fetch` passed a Parquet file whose footer was damaged, and named a missing inherited object in the wrong folder | The first rule let any damage pass that left the fetched rows alone. It was then made to demand an error for old history |
+| [Bug 515](bugs/bug-515-export-with-an-old-cluster-file.md): `export` with a cluster file from before a doubling always failed, once history came from the store | The first run with a doubling |
+| [Bug 516](bugs/bug-516-a-check-passed-a-damaged-footer.md): `store fetch` passed a Parquet file whose footer was damaged, and named a missing inherited object in the wrong folder | The first rule let any damage pass that left the fetched rows alone. It was then made to demand an error for old history |
 | [Bug 520](bugs/bug-520-a-probe-closed-behind-its-stream.md) also struck gateways, which then lived on and reached no leader | Two of about 25 growths. It had just been found on real machines |
 | A 503 for a hung store names no object | The guide now promises a name only for a missing or damaged one, and the rule excuses a timeout |
 
