@@ -93,7 +93,7 @@ And a loop that saves time makes more turns, each with its own writes: every swi
 ### The method
 
 Variants now change every 250 or 500 ms, and each has a random half of the switches. We regress the logarithm of each slot's median on them, less what its neighbours say of the hosts. That took the standard error of a run of 70 s from 3% to 1%.
-Leader balancing was off on ten servers. Cells are changes in percent, and a range is over several runs. [The patch](patches/queue-switches.patch) applies to `38c5ba72`. It has the marks, the scripts, and the switches that were left by then.
+Leader balancing was off on ten servers. Cells are changes in percent, or more exactly in hundredths of the logarithm, and a range is over several runs. [The patch](patches/queue-switches.patch) applies to `38c5ba72`. It has the marks, the scripts, and the switches that were left by then.
 
 | `national` at 100,000/s, 10 shards on ten | a server's writes | echo | instant | fast | safe | kept |
 |---|---|---|---|---|---|---|

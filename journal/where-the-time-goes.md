@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The latest table](#the-latest-table) and [what stands in the way](#what-stands-in-the-way) are at the end. The sections before them are in the order of the runs.
+
 ## The questions
 
 One machine cannot answer these, since it has one disk, and its packets cost a fraction of what real ones do.
@@ -8,6 +10,7 @@ One machine cannot answer these, since it has one disk, and its packets cost a f
 2. Why were safe payments 34% on time on forty machines, and declines 5%, where the echo had 86%?
 3. At what rate does that cluster break, and what breaks first?
 4. What do ten servers of 8 cores make of the `national` mix at 100,000/s, with as many wallets as fit?
+5. Can the gap to the echo be closed there, whose are the stalls between regions, and does a cluster that has grown carry more?
 
 ## The method
 
@@ -18,7 +21,7 @@ Twelve more machines offered the `wallet` mix for 10 s at each rate. All had 4 v
 Times that cross machines use clock offsets from the quickest of twelve round trips, so one direction may be off by a few tenths of a millisecond. Their sum is exact.
 The echo's times are means of the load machines' percentiles, so one crowded machine raises them more than a request's.
 
-## The table
+## The first table
 
 This is the second of two runs at 50,000/s. The first was worse, and is [below](#more-load). The limit of a request is its round trips at the idle echo's 2.8 ms, and its syncs at the measured 0.36 ms.
 
@@ -141,7 +144,7 @@ It then carried the load for 10 s with no refusal, timeout or violation. It was 
 **Here the layout halves the times, and the code takes off another 15% to 37% of a safe payment's.** With three loops, each load machine has connections to thirty, and few requests share a packet. The loops were then idle for a third to a half of their time.
 `--split-by-shard` helps for the same reason. In single runs of `71587f67` on crowded hosts, it took a safe payment from 50 to 34 ms on 30 shards, and from 46 to 22 ms on 10.
 
-`--shards auto` cannot know what a packet costs, and [on one machine](leader-per-loop.md) more loops are better. So we left it, and the manual says when to state fewer cores.
+`--shards auto` cannot know what a packet costs, and [on one machine](leader-per-loop.md) more loops are better. So we left it at first. It [now plans one loop for eight cores](queueing.md#one-loop-for-eight-cores).
 
 ## Three regions with homes
 
@@ -154,17 +157,105 @@ Six servers of 8 cores had 12 shards, [homed](home-regions.md) in three regions 
 | % within the budgets for that distance | 95.4-99.4 | 95.0-99.4 | 94.8-98.7 | 96.5-100 | 93.0-97.8 |
 
 So the medians are those of one machine, plus a near round trip. **The aims of 99% under 5 and 40 ms were missed:** in the one run that we took apart, about 90% met each. Every run had a stall of 214 to 590 ms, and the idle echo was only 93.5% on time.
-One server was on the longest leg of 79% of the slowest instant payments there, although its host took little time from it. We did not find the cause of those stalls, and lost no region.
+One server was on the longest leg of 79% of the slowest instant payments there, although its host took little time from it. We lost no region.
+
+### Whose the stalls are
+
+Nine more runs of 8 to 20 s had marks, timed echoes, and a watch for pauses on every machine. The build was about `295bb69d`. Instant and fast payments and reads were 99.2% to 99.9% on time in seven, and safe ones 96% to 98%. The other two had 95% to 99%, and 81% and 94%, while a host took up to 4.9 cores from a server.
+
+- **The real stalls are ours: they are leader moves.** With one exception, each half second in which some leg of a request took over 110 ms was beside a move by the balancer. The exception had late echoes from the same machine. Such a leg took 145 to 286 ms, although both leaders were in one region. A handover needs several round trips between regions, one after the other.
+- **We left that.** A move delays one shard once. In the three longest runs, the leaders had already left a server whose echo was 44% to 64% on time, and instant payments had 99.7%. But in the worst run two leaders moved, and were moved back within seconds.
+- **About 200 ms is probably the measure itself.** Four runs had no move and no such leg, and `bench` still reported 199 to 223 ms. It counts an instant onward spend as waiting for its own shard alone, and with `--split-by-shard` a load machine sends other shards little else. We left it, since the drills are judged by the same measure.
+
+## A cluster that grows
+
+`compare/machines.py --grow` took 5 shards on five servers of 8 cores to 20 on ten, with `c7ade73d` and 4 million wallets. Each rate of `wallet` lasted 5 s. The first of five runs had 10 million wallets, 6 s and no 300,000. No rate was held on either side, and nor did the echo hold.
+
+| offered a second | refused before, in five runs | instant median, ms | refused after, in one run | instant median |
+|---|---|---|---|---|
+| 200,000 | none, but 0.6% in the first | 5.5-9.0 | none | 6.5 |
+| 300,000 | 0.9%-10% | 6-21 | none | 7.2 |
+| 400,000 | 10%-24% | 5-30 | none | 8.2 |
+| 600,000 | 28%-42% | 10-59 | none | 7.6 |
+
+**So it carries at least three times as much.** Under 50,000/s, both doublings took 4.5 to 6.7 s. With `expand` it was 107 to 130 s, at a `copy_mib_per_s` of 64 or 128. Two loads were scored through it, of 40 and 110 s. Nothing was refused, timed out or reverted, and the longest stalls were 0.7 and 1.3 s.
+
+Only the fifth run got to its end. In the first, the default of 8 MiB/s had made 28 of 50 moves after four minutes, and we stopped it. In the second, our script had not opened the wallets that `bench` needs for more shards.
+In the third it opened them too early, while three load machines were still checking. That set-up empties some wallets and funds another, and those machines reported exactly such balances as violations. The fourth found [bug 520](bugs/bug-520-a-probe-closed-behind-its-stream.md).
+
+## The latest table
+
+Two more changes followed: [servers space their writes to each other, and a loop with spare cores makes haste](queueing.md#between-servers). The old build is the release build of `c7ade73d`. The new one is `38c5ba72`, with the marks and no link-time optimisation.
+They took turns on forty servers at full size, as in [the method](#the-method). **The hosts were the most crowded yet**, and the idle echo was 63% to 90% on time.
+
+| median in ms, and % on time | instant | fast | safe | decline | echo | with a server killed: longest stall, and reverts |
+|---|---|---|---|---|---|---|
+| old | 4.1, 59 | 9.3, 56 | 26, 28 | 35, 1 | 60 | 273 ms, 0 |
+| new | 3.2, 68 | 7.4, 68 | 20, 51 | 30, 7 | 67 | 423 ms, 0 |
+| old | 4.5, 55 | 9.4, 54 | 24, 33 | 35, 5 | 56 | 374 ms, 2 |
+| new | 5.4, 47 | 11.5, 43 | 27, 31 | 44, 1 | 50 | 320 ms, 3 |
+| old | 5.4, 47 | 12.0, 39 | 29, 22 | 42, 1 | 52 | 171 ms, 0 |
+| new | 5.5, 46 | 11.1, 44 | 27, 27 | 63, 0 | 48 | 473 ms, 4 |
+
+The hosts differ by more than the builds, so only [the runs that switch every half second](queueing.md#between-servers) show the gain. Against its own echo, a safe payment was 16 to 21 points lower, and 23 to 32 before. Declines were slower in two pairs.
+Each kill was in a further load of 10 s, and nothing was refused or timed out. The new build's stall was the longer in two pairs. Without a kill, the longest was 101 to 564 ms, so these runs cannot tell the builds apart.
+
+This is the new build's first run, which was its best. A round trip is counted as 2.2 ms, the least median that the idle echo had, and a sync as 0.28.
+
+| | the limit | half | 90% | the last, or 99% | why the last were last |
+|---|---|---|---|---|---|
+| a server runs its replicas | 0.01 s | 0.25 s | 0.46 s | 0.71 s | A slower machine, which lost 2.1 cores |
+| a shard has a leader | 0.02 s | 2.1 s | 2.3 s | 2.3 s | Waiting for timers and each other |
+| a load machine has opened its wallets | 0.75 s | 22.9 s | 23.4 s | 24.0 s | A slower machine, which lost 2.1 cores |
+| it has ended and checked its load | 10 s | 10.6 s | 10.8 s | 10.8 s | No tail |
+| an instant payment | 2.2 ms | 3.2 | 11.5 | 27 | Slower machines: three load machines that lost 1.1 to 1.6 cores held up 83% of the slowest tenth |
+| a fast one | 4.7 | 7.5 | 18 | 38 | The same |
+| a safe one across shards | 9.4 | 15.3 | 29 | 56 | The same, and the merchant's machine |
+| a salary | 9.4 | 22 | 35 | 49 | More work: its leader's machine held up 76% |
+| a decline | 9.1 | 30 | 48 | 78 | Waiting for others: its poll took 13.5 ms |
+
+| a server's mean, in cores of 4 | start | opening | 50,000/s |
+|---|---|---|---|
+| computing: the loop, outside the kernel | 0.21 | 0.52 | 0.33 |
+| the loop, in the kernel: its sockets, and spinning | 0.18 | 0.21 | 0.51 |
+| sending and receiving: the tunnel | 0.41 | 0.35 | 0.76 |
+| on disk: the log, the archives and snapshots | 0 | 0.32 | 0.11 |
+| taken by the host | 0.40 | 0.41 | 0.46 |
+| idle | 2.67 | 2.07 | 1.55 |
+
+The kernel's workers take the rest. By the wall clock, the median loop waits for input for 53% of its time, reads for 8%, gives turns for 20%, and sends for 17%.
+
+The release build of `b3614fc5` then had these single runs. `tollgate check` accepted each load machine's history of the first, and of a load with a kill, whose stall was 298 ms. A kill at 200,000/s stalled a shard for 369 ms. It opened the wallets in 17 to 18 s, and the old build in 19 to 24.
+
+| offered a second | instant | fast | safe | declines | on time: instant, safe, echo | refused |
+|---|---|---|---|---|---|---|
+| 50,000 | 6.1/53 | 12/63 | 43/113 | 50/122 | 41, 17, 43 | none |
+| 50,000, with `--split-by-shard` | 3.5/46 | 8.3/54 | 25/70 | 31/85 | 64, 30, 67 | none |
+| 200,000 | 7.6/213 | 16/232 | 59/336 | 60/291 | 27, 14, 42 | none |
+| 400,000 | 13/216 | 24/240 | 112/465 | 67/287 | 3, 6, 12 | 0.01% |
+| 800,000 | 22/139 | 40/178 | 212/852 | 111/285 | 0, 0, 1 | 1% |
+
+Ten other servers ran `national` at 100,000/s on 10 shards, in turns and on worse hosts still. The new build there is the release build of `295bb69d`.
+
+| three runs each, medians in ms | instant | fast | safe | echo | on time: fast, echo | refused |
+|---|---|---|---|---|---|---|
+| old | 7.8, 10.9, 8.3 | 17, 27, 21 | 30, 44, 38 | 6.0, 7.3, 6.4 | 3-10, 37-49 | 0, 0, 7,561 |
+| new | 7.2, 7.6, 7.3 | 17, 17, 18 | 30, 29, 30 | 6.0, 6.8, 5.7 | 10-17, 43-51 | 0, 0, 45 |
+| old with its default of 30 shards, one run | 16.4 | 46 | 95 | 13.0 | 0, 8 | 30,419 |
 
 ## What stands in the way
 
+Where the echo is itself late, the aims are an instant median within 0.7 ms of the echo's, a safe median under 15 ms, and no class over five points below the echo. **On forty servers, instant and fast payments and reads about meet theirs, and safe ones and declines do not. Under `national` none does.**
+
 | miss | the measurement that shows why |
 |---|---|
-| No class is 99% on time | With Tollgate stopped, the echo was 66% to 92% on time among forty servers |
-| Declines | Beside the load, we sent one bare echo to each of the forty at once. In four runs the last came after 12.7, 17.2, 11.2 and 16.4 ms at the median, and the hub's poll took 12.1, 17.1, 12.0 and 15.1. **So the poll is at this network's limit**, which leaves no room in 20 ms for a client's round trip and a commit. In four more runs the sender was itself late. The hub's own hops add 5 to 9 ms. Only [not asking every shard](declining-at-once.md) avoids this |
-| Salaries | Each way into their leader's machine takes 1 to 3 ms longer in a burst. [The ways that we tried to send fewer packets](queueing.md#what-did-not-help-the-payroll) each cost about what they saved |
-| A safe median under 15 ms | Four round trips and two syncs take 12 ms on the idle network, and 16 at the echo's median beside the load |
-| `national` on ten servers | On quiet hosts, the echo falls from 96% on time to 22% once a server sends 35,000 packets a second or more, with half of its cores idle. At 21,000 it has 88% to 93%. Fast payments then have only 12% to 36%, so **that gap is still ours**: their loop is about 70% busy, and a commit takes twice the echo's round trip |
+| No class is 99% on time | With Tollgate stopped, the echo was 63% to 92% on time among forty servers |
+| Declines | Beside the load, we sent one bare echo to each of the forty at once. In four runs the last came after 12.7, 17.2, 11.2 and 16.4 ms at the median, and the hub's poll took 12.1, 17.1, 12.0 and 15.1. **So the poll is at this network's limit**, which leaves no room in 20 ms for a client's round trip and a commit. In four more runs the sender was itself late. Only [not asking every shard](declining-at-once.md) avoids this. In two pairs of runs with a million wallets, [notices](notices.md) took a decline from 46 and 36 ms to 10 and 11, and from 0-2% on time to 73-80%. Instant and fast payments stayed as near the echo as before, but those were not sent over HTTP |
+| Salaries | Their three ways into their leader's machine take 3.4, 4.2 and 2.4 ms in a burst, against 1.3, 3.1 and 1.0 for another safe payment. That loop still waits for 44% of its busiest quarter, so the queue is in the network. Haste took off 11% to 16%. [Sending fewer packets](queueing.md#what-did-not-help-the-payroll) cost about what it saved, and a relay through the followers is not built |
+| A safe median under 15 ms | An ordinary one took 15.3 ms in the best run, of which 12.7 were in its six legs across the network, commits included. The other runs had 20 and 28 |
+| `national` on ten servers | On quieter hosts, with an echo of 2.5 ms, the medians are now about 3.8, 9.1 and 20 ms. So an instant payment is 1.3 ms above the echo, and **that gap is still ours**: by arithmetic, about 0.7 of it is the wait for a client's next write. Shorter gaps took off 3% at most, and raised the echo by 3% to 7%. A follower adds 0.45 ms and its sync to a commit. [Every switch that made the loop quicker](queueing.md#between-servers) also made more packets |
 | Opening wallets takes 20 to 30 times its limit | Each replica's loop spends about 3 µs on a wallet, so five replicas spend 15, and a server of 4 cores has one loop. No client waits for this, so we left it |
 
-A batch of six runs, which varied the mix and three settings, was lost because its traces were too large to fetch. Later runs covered the settings. All runs together took 224 core-hours.
+About one check of a socket in a hundred took its path for lossy in the worst runs, although we dropped no packet. Forbidding BBR on such short paths changed nothing that we could measure.
+
+A batch of six runs, which varied the mix and three settings, was lost because its traces were too large to fetch. Later runs covered the settings. The runs up to the first in three regions took 224 core-hours, and the later ones 238.
