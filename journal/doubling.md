@@ -119,7 +119,7 @@ So 25 times the history made the pause no longer. That is still far less than th
 
 `five_shards_on_five_machines_become_twenty_on_ten_under_load_and_faults` does that with kills and a lost disk, and checks the record of its clients at each stage.
 
-On separate machines of eight cores, with four million wallets, five machines carried 200,000 transfers a second with no refusal in four runs of five, and refused 0.8 to 9% of 300,000 in all four that tried it. Ten carried 600,000, the most that was tried, with no refusal in their one run.
+On separate machines of eight cores, with four million wallets, five machines carried 200,000 transfers a second with no refusal in four runs of five, and refused 0.9 to 10% of 300,000 in all four that tried it. Ten carried 600,000, the most that was tried, with no refusal in their one run.
 The hosts were crowded, so **neither side held any rate on time**. Under 50,000 a second, `reshard` to 20 took 4.5 to 6.7 s. Two loads went through it and `expand` with nothing refused or reverted, and stalled for 0.7 and 1.3 s at most. A third met bug 520.
 
 `compare/growth.py` gives each machine two cores of one host. Five held 150,000 a second there, and not 200,000. Three runs were then cut off, and we took that for a hang. But at the default `copy_mib_per_s` of 8, moving the history of the first climb takes many minutes, so the script now raises that.

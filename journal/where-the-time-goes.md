@@ -164,7 +164,7 @@ One server was on the longest leg of 79% of the slowest instant payments there, 
 Nine more runs of 8 to 20 s had marks, timed echoes, and a watch for pauses on every machine. The build was about `295bb69d`. Instant and fast payments and reads were 99.2% to 99.9% on time in seven, and safe ones 96% to 98%. The other two had 95% to 99%, and 81% and 94%, while a host took up to 4.9 cores from a server.
 
 - **The real stalls are ours: they are leader moves.** With one exception, each half second in which some leg of a request took over 110 ms was beside a move by the balancer. The exception had late echoes from the same machine. Such a leg took 145 to 286 ms, although both leaders were in one region. A handover needs several round trips between regions, one after the other.
-- **We left that.** A move delays one shard once. In the three longest runs, the leaders had already left a server whose echo was 44% to 64% on time, and instant payments had 99.7%. But in the worst run two leaders moved, and were moved back within seconds.
+- **We left that.** A move delays one shard once. In the three longest runs, the leaders had already left a server whose echo was 44% to 64% on time, and instant payments had 99.7%. But the two worst runs had five moves between two crowded servers, and one undid another.
 - **About 200 ms is probably the measure itself.** Four runs had no move and no such leg, and `bench` still reported 199 to 223 ms. It counts an instant onward spend as waiting for its own shard alone, and with `--split-by-shard` a load machine sends other shards little else. We left it, since the drills are judged by the same measure.
 
 ## A cluster that grows
@@ -253,7 +253,7 @@ Where the echo is itself late, the aims are an instant median within 0.7 ms of t
 | Declines | Beside the load, we sent one bare echo to each of the forty at once. In four runs the last came after 12.7, 17.2, 11.2 and 16.4 ms at the median, and the hub's poll took 12.1, 17.1, 12.0 and 15.1. **So the poll is at this network's limit**, which leaves no room in 20 ms for a client's round trip and a commit. In four more runs the sender was itself late. Only [not asking every shard](declining-at-once.md) avoids this. In two pairs of runs with a million wallets, [notices](notices.md) took a decline from 46 and 36 ms to 10 and 11, and from 0-2% on time to 73-80%. Instant and fast payments stayed as near the echo as before, but those were not sent over HTTP |
 | Salaries | Their three ways into their leader's machine take 3.4, 4.2 and 2.4 ms in a burst, against 1.3, 3.1 and 1.0 for another safe payment. That loop still waits for 44% of its busiest quarter, so the queue is in the network. Haste took off 11% to 16%. [Sending fewer packets](queueing.md#what-did-not-help-the-payroll) cost about what it saved, and a relay through the followers is not built |
 | A safe median under 15 ms | An ordinary one took 15.3 ms in the best run, of which 12.7 were in its six legs across the network, commits included. The other runs had 20 and 28 |
-| `national` on ten servers | On quieter hosts, with an echo of 2.5 ms, the medians are now about 3.8, 9.1 and 20 ms. So an instant payment is 1.3 ms above the echo, and **that gap is still ours**: by arithmetic, about 0.7 of it is the wait for a client's next write. Shorter gaps took off 3% at most, and raised the echo by 3% to 7%. A follower adds 0.45 ms and its sync to a commit. [Every switch that made the loop quicker](queueing.md#between-servers) also made more packets |
+| `national` on ten servers | On quieter hosts, with an echo of 2.5 ms, the fit of the switched runs gives medians of about 3.8, 9.1 and 20 ms. So an instant payment is 1.3 ms above the echo, and **that gap is still ours**: by arithmetic, about 0.7 of it is the wait for a client's next write. Shorter gaps took off 3% at most, and raised the echo by 3% to 7%. A follower adds 0.45 ms and its sync to a commit. [Every switch that made the loop quicker](queueing.md#between-servers) also made more packets |
 | Opening wallets takes 20 to 30 times its limit | Each replica's loop spends about 3 µs on a wallet, so five replicas spend 15, and a server of 4 cores has one loop. No client waits for this, so we left it |
 
 About one check of a socket in a hundred took its path for lossy in the worst runs, although we dropped no packet. Forbidding BBR on such short paths changed nothing that we could measure.
