@@ -31,7 +31,9 @@ What limits these runs:
 - The probes of growth and of the store send at most a few hundred requests a second. Their store is a stand-in, and its faults last seconds.
 - Each group of faults had one round, and no cluster had more than 20 shards.
 - They were not aimed at the moment in which a seat changes hands, and did not meet [bug 526](bugs/bug-526-holder-that-could-not-resign.md).
-- **Not run** were the drills, their replays, the two probes that take earlier releases, and the third checker through a doubling with a process for each replica.
+- **Not run** were the drills, their replays, and the probe that takes a release from before `d3b4137`.
+
+**After it,** `11f7ad5e` mended only a doubling on XFS, which no run here used. With seeds from 143001, it passed the usual faults and both further checkers again in both layouts, through upgrades and doublings too: 14 runs in all. Eleven runs of probes held, among them growth, the store, and the folders of `f6c168bc` opened in place after a kill.
 
 **Before it,** the same list without the probes, the power cuts and the second checker's forgeries passed on `c7ade73d`, with seeds from 141001. On `295bb69d` the usual probes held in both layouts, and the slow ones on shared servers but for one.
 `power_cuts_do_not_stop_operations` demanded full health after an interrupted `replace`, which now leaves a rotation due. It now allows just that, and demands full health once the command has run again. A second reader agreed.
