@@ -74,8 +74,41 @@ A server's own packets fell only from 31,000-33,000 a second to 27,000-30,000. O
 
 Each build had its own `bench`. In the new build's runs, the two at 350,000/s came before `national` and the replay.
 
+## The other layouts
+
+The same builds took turns three more times. **This host was crowded**, and took 129, 41 and 386 s from the old build's rounds, and 23, 207 and 34 s from the new one's. Loads lasted 3 s. Cells are the worst class in percent on time, and in brackets the cores that the host took during that load, if over 0.5.
+
+| | `f6c168bc` | `378d0b47` |
+|---|---|---|
+| 64 shards, `wallet` at 100,000/s | 47 (3), 74 (1), 12 (6) | 100, 99.9, 100 |
+| at 200,000/s | 16 (3), 26 (1), 0 (10) | 70, 71, 30 (2) |
+| `national` at 100,000/s | 0 (9), 49, 0 (9) | 75, 91, 17 (2) |
+| those five servers when idle, in cores | 0.34, 0.46, 0.49 | 0.35, 0.41, 0.44 |
+| 320 processes when idle, in cores | 1.14, 1.14, 1.44 | 1.23, 1.69, 1.16 |
+| their CPU for a transfer at 20,000/s, µs | 1,328 (1), 1,281 (2), 1,136 (12) | 1,327 (1), 1,088 (15), 1,341 |
+| their safe median then, ms | 143, 173, 375 | 157, 1,720, 136 |
+| plain `dev` on four cores when idle, in cores | 0.08, 0.07, 0.08 | 0.08, 0.12, 0.08 |
+| the same at 20,000/s, with no round trip | 99.7, 99.4, 99.6 | **91.5, 74**, 99.1 |
+| one shard, thousands of safe payments a second | 657, 723, 636 | 739, 497 (2), 636 |
+
+**On four cores that build was worse.** It has no trunks there, but it still spaced writes between servers on loopback, which `be3f8016` ended. Its two bad runs sent a third fewer segments, which fits. We repeated the row with `11f7ad5e` on four cores that other work shared. It had 84, 77 and 88%, and `f6c168bc` had 69, 47 and 33%. It was not repeated on quiet cores.
+
+TigerBeetle was not run again, since we had no build of its server.
+
+### The replay
+
+We replayed bursts at 100,000/s three more times in each of three ways, with `378d0b47` and a seed for each way.
+
+| | threads | worst class, % on time | p99 of the generator's own lateness, ms |
+|---|---|---|---|
+| no trunks | 4 | 91.7, 95.9, 96.3 | 2.1, 1.8, 1.6 |
+| trunks | 3 | 97.4, 95.8, 68 | 1.6, 2.6, 3.2 |
+| trunks, and `--threads 7`, which ran last | 7 | 95.4, 99.5, 98.9 | 0.9, 0.5, 0.8 |
+
+So the likely cause of the replay's loss is the generator. `bench` chooses its threads by the busiest 50 ms, and these bursts are shorter. It was short of threads before, and counting a trunk as one connection took away another. **That is not fixed**, and we did not explain the run at 60%.
+
 ## What stands in the way
 
 - **The payroll's one loop.** Without salaries, 400,000/s had 97.5% to 99.3% of safe payments on time, where it had 29% to 60% with them. They come from one wallet at 160,000 a second, which no layout divides.
-- **The one disk.** A sync took 0.55 to 1.1 ms at 350,000/s. In the four runs where it took over 0.8 ms, only 82% to 88% of fast payments were on time, whatever the switches. Their median is over 7 ms, of a budget of 10.
-- **Writes between servers**, which were 150,000 to 210,000 a second, at about 10 µs each. A loop spends whatever it saves on shorter passes, and each pass writes to four peers.
+- **The one disk.** A sync took 0.55 to 1.1 ms in the series of switches. In the four runs where it took over 0.8 ms, only 82% to 88% of fast payments were on time, whatever the switches. Their median is over 7 ms, of a budget of 10.
+- **Writes between servers**, which were 140,000 to 210,000 a second, at about 10 µs each. A loop spends whatever it saves on shorter passes, and each pass writes to four peers.

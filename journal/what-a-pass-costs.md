@@ -67,7 +67,7 @@ We then repeated part of it once, on a quieter host. That took more from the old
 ## What stands in the way
 
 - **Not the disk alone.** With the data in memory and a quiet host, 400,000/s had only 76% of safe payments on time. The loops are short of time in the payroll's quarter of each second.
-- **Packets, which are over 40% of the loops.** Each client has a connection to each loop. One for each server would save two thirds of those writes here, but its carrier would have to pass on backpressure, tokens and restarts. It was not built.
+- **Packets, which are over 40% of the loops.** Each client has a connection to each loop. One for each server would save two thirds of those writes here, but its carrier would have to pass on backpressure, tokens and restarts. It was [built later](trunks.md), in another way.
 - **Five replicas apply everything**, which is 7 µs for a transfer. Another thread could take that only where a core is idle, and here five more busy threads made the tails worse.
 - **The host.** Whenever it took half a core or more, no switch mattered.
 
