@@ -57,5 +57,6 @@ These are instructions under callgrind with [this driver](patches/archive-pump.p
 | `c7ade73d` | 5,916 | 8,213 | 10,075 |
 | `Speculation::submit` out of line, `check_load` in line, and no look for a payee's line if there are none | 5,782 | 8,017 | 9,903 |
 | **and the test for a trial in line** | **5,757** | **8,019** | **9,890** |
+| `4d6f75db`, with all later work | 5,761 | 8,020 | 9,896 |
 
 The three changes of the third row were not counted apart. By the profile, most came from the first: we think that the compiler, inside its caller's loop, no longer knew that a plain payment stays plain.

@@ -249,3 +249,7 @@ Six instant payments were reverted, and 35,303 transfers passed their deadline a
   The table has that cut as we repeated it, with the script waiting for all machines.
 - The same flaw erased a cluster before `bench` had checked it, so a run with one loop and loss has no result.
 - Our time limit ended the first funding of 62 million wallets early. `bench` then said that a wallet "was never opened", over 20 s before the first power cut. That is why this cut had no load.
+
+## A lead: `dev` on a machine with other ephemeral ports
+
+On machines whose ephemeral ports are 16384 to 32767, `dev --port 0` hung or failed. One start with `--port 7400` hung there too. Neither was diagnosed, and neither has a test.

@@ -237,6 +237,8 @@ These seeds outside CI's range also failed, in shorter runs:
 
 | seeds | what went wrong | outcome |
 |---|---|---|
+| 1400000216, one of the two that failed among 20,000 from 1400000000 at `b3614fc5` | After two of five seats were lost for good, a new hold got `funds_pending` for the whole 10 s | It waited for a sure time, as [the manual says](../docs/retention.md#clocks). The seed's clocks drift by up to a fifth, and those of the three survivors were 2 to 6 s apart. The oracle does not excuse that here, and is unchanged |
+| 1400005977, the other | Shard 1 had no leader and awaited three other shards, while its longest log was down and nearly every replica had lasting cuts from other shards | Not traced further. It resembles [the known waits behind broken paths](../docs/known-issues.md#a-network-path-is-broken). Nothing was lost |
 | 1300010399 and 1300017126, two of the three that failed among 20,000 from 1300000000 at `2a2afc24` | The oracle says that a later payment took a waiting one's money. In both, the payment that took it was sent first, was refused as `FundsReserved` or `WindowFull`, and was resent within 35 ms | The oracle was wrong. The manual lets a payment keep its place after each of these refusals, and the oracle knew that only for `FundsPending`. With that mended, both seeds keep their course past that moment, and pass |
 | 1300006960, the third | After a power cut that lost one of three machines, with two of shard 0's five seats, that shard had no leader for 10 s | The simulated operator was wrong. It declared the loss once, 67 ms after a survivor had started, and was told that it was too soon. `tollgate lost` then asks again, and so does the simulator now, within the same 10 s. The seed keeps its course until the second asking, and passes |
 | 1200002632, the only one of 4,000 from 1200000000 at `8933699f` | With a retention, a leader answered one payment with `Undecided` for 13 s, although it served. Its key was half a second old | Fixed, as bug 503. The retention had just been lowered to 177 ms. Graces left their queue in order, so an empty one of 60 s kept the later, shorter ones, and the horizon could not follow the floor. It needs a retention under 69 s. No answer was wrong |
@@ -263,6 +265,9 @@ None is a regression since `b86fd7a2`. The first and third seeds fail there too,
 | 1050073208 | A leader with a stuck archive kept handing over to the slowest disk, and winning the lead back | Open: [bug 337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) |
 
 On the same code, `ORACLE_ONLY=1 crates/sim/bugs/hunt` **caught all 113 planted bugs**. Stories caught 15, and the oracle caught 98. It needed seed 1,780 for `escrow-is-refundable`, and no seed beyond 280 for any other.
+
+At `b3614fc5` the hunt caught all 148, of which stories caught 21. `copy-is-above-suspicion` now needs seed 4,674, where it once needed 110, and we did not find out why. Two tests of the storage catch it at once. No other needed a seed beyond 222.
+500 fresh seeds each passed there with `--shelf`, `--reshard`, `--lost`, and `--groups --bounds --assets --cancels`.
 
 ## The faults and the checks in full
 

@@ -56,3 +56,26 @@ It is still linear, at about 1.5 s for a million events in this build. Only an i
 | Python and TypeScript | 4 |
 
 Two of them only moved the field from an event to every answer. This says little about the rulebook, because the rule existed. It does show the floor for any new field: each interface spells it once for the request and once for the answer. Go and Java took none.
+
+## With the release build
+
+This is one run of `compare/interfaces.py --calls 50` with `d9b25de2`, on a machine with twice as many threads to run as cores, so columns differ by noise too. Cells are medians in ms, unless they say otherwise. A try of three runs on a quiet machine ran out of its time.
+
+| | Rust | HTTP | CLI | Python | asyncio | TypeScript |
+|---|---|---|---|---|---|---|
+| a safe payment | 4.0 | 2.3 | 20 | 4.5 | 2.4 | 4.0 |
+| a safe group of 2 | 4.1 | 2.9 | 21 | 1.9 | 2.7 | 3.5 |
+| a safe group of 16 | 7.4 | 5.0 | 22 | 3.3 | 4.0 | 6.6 |
+| groups of 2, 16 at once, thousands a second | 3.8 | 5.4 | 0.7 | 7.5 | 5.4 | 2.9 |
+| setting bounds | 3.7 | 2.4 | 18 | 2.2 | 2.1 | 3.8 |
+| a payment on credit | 4.6 | 2.3 | 19 | 1.9 | 2.7 | 3.7 |
+| one by force | 4.9 | 2.5 | 18 | 2.1 | 2.5 | 2.3 |
+| one under a cap | 3.7 | 2.4 | 17 | 1.8 | 2.3 | 3.2 |
+| a sweep | 6.6 | 3.3 | 17 | 2.1 | 2.6 | 4.2 |
+| raising a hold | 1.3 | 1.4 | 18 | 1.6 | 1.2 | 1.6 |
+| listing a few holds | 0.2 | 0.7 | 16 | 0.7 | 0.7 | 0.8 |
+| listing many, thousands a second | 393 | 213 | 83 | 79 | 79 | 86 |
+| finding a reference among 20 events | 0.3 | 0.5 | 17 | 0.5 | 0.6 | 0.7 |
+| the oldest of 50,000 | 65 | 85 | 84 | 45 | 96 | 177 |
+
+No new feature costs much more than a payment. What is left is the command line's fixed cost, which every command has: 8 ms to start the program there, and 12 for eight connections with TLS, in four rounds. We left it.
