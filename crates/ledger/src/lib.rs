@@ -92,5 +92,5 @@ pub use shelf::{Recalled, Shelf, ShelfStep, Topic};
 pub use sums::Unsummed;
 pub use terms::{TermSearch, TermStart};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};
-pub use version::{FIRST_VERSION, Stage, VERSION_18, VERSION_19, Version, Versions};
+pub use version::{FIRST_VERSION, Stage, VERSION_18, VERSION_19, VERSION_20, Version, Versions};
 pub use wallets::Wallet;

@@ -19,7 +19,9 @@ pub const FIRST_VERSION: Version = 17;
 pub const VERSION_18: Version = 18;
 /// The first that `f6c168bc` does not speak. `docs/formats.md` lists what it changes.
 pub const VERSION_19: Version = 19;
-const NEWEST: Version = VERSION_19;
+/// The first that `fc1cbfc0` does not speak. `docs/formats.md` lists what it changes.
+pub const VERSION_20: Version = 20;
+const NEWEST: Version = VERSION_20;
 /// The [`Books::freeze_version`] that the upgrade to version 18 gives.
 pub(crate) const UPGRADED_FREEZE_VERSION: u64 = 1_000_000_000;
 
