@@ -24,6 +24,7 @@ pub(crate) struct Fields {
     pub membership: Option<Box<crate::Membership>>,
     pub is_forced: bool,
     pub up_to: Option<crate::Amount>,
+    pub run: Option<Box<crate::RunId>>,
 }
 
 impl Fields {
@@ -39,8 +40,15 @@ impl Fields {
             membership,
             is_forced,
             up_to,
+            run,
         } = self;
-        if membership.is_some() || *is_forced || up_to.is_some() { crate::VERSION_19 } else { 0 }
+        if run.is_some() {
+            crate::VERSION_20
+        } else if membership.is_some() || *is_forced || up_to.is_some() {
+            crate::VERSION_19
+        } else {
+            0
+        }
     }
 }
 
@@ -57,7 +65,8 @@ impl Details {
         self.fields().map_or(0, |fields| {
             let text = fields.reference.as_ref().map_or(0, |reference| reference.0.len());
             let membership = fields.membership.as_deref().map_or(0, size_of_val);
-            size_of::<Fields>() + text + size_of_val(&fields.legs[..]) + membership
+            let run = fields.run.as_deref().map_or(0, size_of_val);
+            size_of::<Fields>() + text + size_of_val(&fields.legs[..]) + membership + run
         })
     }
 

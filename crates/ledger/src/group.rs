@@ -56,6 +56,8 @@ pub fn group_flaw<'a>(members: impl Iterator<Item = &'a Transfer>) -> Option<Str
             "a group has only payments and holds"
         } else if member.up_to().is_some() {
             "a member cannot have `up_to`, since the others count on its amount"
+        } else if member.run().is_some() {
+            "a member cannot name a run"
         } else if earlier().any(|it| it.id == member.id) {
             "an earlier member has the same payer and key"
         } else if hold.iter().chain(refunded.map(|it| &it.transfer)).any(is_member) {

@@ -97,6 +97,7 @@ impl Transfer {
             membership,
             is_forced,
             up_to: _,
+            run: _,
         } = fields;
         let Leg { to, amount } = legs[index];
         let fields = Fields {
@@ -109,6 +110,7 @@ impl Transfer {
             membership: membership.clone(),
             is_forced: *is_forced,
             up_to: None,
+            run: None,
         };
         Self { id: self.id.clone(), kind: Kind::Payment(to), amount, details: fields.into() }
     }

@@ -152,6 +152,24 @@ impl fmt::Display for RunId {
     }
 }
 
+impl Transfer {
+    /// The run whose rows are paid from this hold. Only a token that may write that run can name it.
+    #[inline]
+    pub fn run(&self) -> Option<&RunId> {
+        self.details.fields()?.run.as_deref()
+    }
+
+    /// This authorisation as a hold of `run`, which needs version 20.
+    #[must_use]
+    pub fn with_run(self, run: Option<RunId>) -> Self {
+        if self.run() == run.as_ref() { self } else { self.with(|it| it.run = run.map(Box::new)) }
+    }
+
+    pub(crate) fn run_flaw(&self) -> Option<&'static str> {
+        (self.run().is_some() && !self.is_hold()).then_some("only a hold can name a run")
+    }
+}
+
 impl RunRow {
     /// What makes it no row of a run.
     pub fn flaw(&self) -> Option<&'static str> {

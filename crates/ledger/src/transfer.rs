@@ -110,6 +110,7 @@ impl Transfer {
         if let Some(flaw) = self
             .legs_flaw()
             .or_else(|| self.hold_flaw())
+            .or_else(|| self.run_flaw())
             .or_else(|| self.asset_flaw())
             .or_else(|| self.refund_flaw())
             .or_else(|| self.bounds_flaw())

@@ -2,7 +2,7 @@
 
 use tollgate_ledger::{
     Amount, Archive, Books, Kind, MemoryArchive, Op, PAGES, RunId, RunRecord, RunRow, RunSlot,
-    Stage, Transfer, VERSION_18, VERSION_19, Version,
+    Stage, Transfer, VERSION_18, VERSION_19, VERSION_20, Version,
 };
 
 const HOUR: u64 = 3_600_000;
@@ -135,4 +135,16 @@ fn a_runs_events_keep_their_bytes() {
         "80a0f1c2b13407010301036a616e020107010103007ad0b6c72f2a84d3907e9285feb71dad",
     ];
     assert_eq!(events, expected);
+}
+
+#[test]
+fn only_a_hold_names_a_run_and_that_keeps_its_bytes() {
+    let jan = Some(run(Some("3"), "jan"));
+    let hold = Transfer::new("1:h".parse().unwrap(), Kind::Hold { expires_in_ms: 9 }, Amount(5));
+    let hold = hold.with_run(jan.clone());
+    let bytes = postcard::to_stdvec(&hold).unwrap();
+    assert!(hex::encode(&bytes).ends_with("0109010301036a616e05"), "{}", hex::encode(&bytes));
+    assert_eq!((hold.flaw(), hold.version()), (None, VERSION_20));
+    assert_eq!(postcard::from_bytes(&bytes), Ok(hold));
+    assert!(row(5).payment.with_run(jan).flaw().is_some());
 }

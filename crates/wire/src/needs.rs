@@ -246,7 +246,11 @@ impl<'a> Needs<'a> {
             Kind::Issue => (Scope::Issue, owner),
             Kind::Redemption => (Scope::Redeem, owner),
         };
-        Self { version: transfer.version(), ..Self::new(Some(scope), Reach::change(wallets), gate) }
+        let reach = match transfer.run() {
+            Some(run) => Reach::ChangeForRun(&transfer.id.wallet, run.owner),
+            None => Reach::change(wallets),
+        };
+        Self { version: transfer.version(), ..Self::new(Some(scope), reach, gate) }
     }
 
     fn granting(self, grant: &Grant) -> Self {

@@ -33,6 +33,8 @@ pub enum Reach<'a> {
     Read(Cow<'a, [WalletId]>),
     /// It changes these. A payee is not among them, since anybody may pay any wallet.
     Change(Cow<'a, [WalletId]>),
+    /// It changes this wallet for a run of this owner. A run without one needs [`Everything`](Self::Everything).
+    ChangeForRun(&'a WalletId, Option<WalletId>),
     /// It can tell of any wallet.
     ReadAll,
     /// It is for a token that is tied to no wallets in either way.
@@ -52,10 +54,11 @@ impl<'a> Reach<'a> {
         Self::Change(Cow::Borrowed(wallets))
     }
 
-    /// The wallets that it names one by one.
+    /// The wallets that it names one by one, but for a run's owner, which may be on another shard.
     pub fn named(&self) -> &[WalletId] {
         match self {
             Self::Read(wallets) | Self::Change(wallets) => wallets,
+            Self::ChangeForRun(wallet, _) => std::slice::from_ref(wallet),
             Self::Nothing | Self::ReadAll | Self::Everything => &[],
         }
     }
@@ -68,7 +71,8 @@ impl<'a> Reach<'a> {
             Self::Read(wallets) => check(read, wallets),
             Self::Change(wallets) => check(changed, wallets),
             Self::ReadAll => check_all(read),
-            Self::Everything => check_all(changed.or(read)),
+            Self::ChangeForRun(wallet, Some(owner)) => check(changed, &[**wallet, *owner]),
+            Self::Everything | Self::ChangeForRun(_, None) => check_all(changed.or(read)),
         }
     }
 }

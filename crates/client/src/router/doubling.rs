@@ -19,6 +19,7 @@ impl Order {
             (Request::Reshard(_), _) | (_, Reach::Nothing) => return Some(shard),
             // Its reader must know which shard numbers the events.
             (Request::Feed { .. }, _) | (_, Reach::ReadAll | Reach::Everything) => return None,
+            (_, Reach::ChangeForRun(&wallet, _)) => return Some(map.shard_of(wallet)),
             (_, Reach::Read(wallets) | Reach::Change(wallets)) => wallets,
         };
         let mut homes = wallets.iter().map(|&wallet| map.shard_of(wallet));

@@ -68,7 +68,7 @@ impl<'a> Driver<'a> {
     }
 
     fn holds_of(&mut self, payer: WalletId) -> &mut Holds {
-        let new = || Holds::new(payer, self.run.id.name.clone(), self.label.clone());
+        let new = || Holds::new(payer, self.run.id.clone(), self.label.clone());
         self.holds.entry(payer).or_insert_with(new)
     }
 
@@ -195,6 +195,7 @@ impl<'a> Driver<'a> {
     /// Holds the sum of each payer's due rows. Gives the end of the round if it cannot.
     async fn secure(&mut self, quiet: Duration) -> Result<Option<Round>, Error> {
         let (requests, lifetime, sums) = (self.requests, self.run.hold_for, self.plan.sums());
+        let versions = &requests.versions(sums.keys().copied()).await?;
         let payers = self.holds.values_mut().filter_map(|it| Some((*sums.get(&it.payer)?, it)));
         // The first payer decides between calls that begin together, or each would win some.
         let mut first = Vec::from_iter(payers);
@@ -205,7 +206,9 @@ impl<'a> Driver<'a> {
                 ("holding", ROWS_AT_ONCE),
                 payers,
                 |(sum, holds): (Amount, &mut Holds)| async move {
-                    Ok((holds.payer, sum, holds.secure(requests, sum, (lifetime, quiet)).await))
+                    let version = versions[&holds.payer];
+                    let secured = holds.secure(requests, sum, (lifetime, quiet), version).await;
+                    Ok((holds.payer, sum, secured))
                 },
             );
             for (payer, sum, secured) in results.await? {

@@ -6,7 +6,8 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use tollgate_ledger::{
-    Amount, Key, Kind, Reason, Reference, RunId, Transfer, TransferId, WalletId,
+    Amount, Key, Kind, Reason, Reference, RunId, Transfer, TransferId, VERSION_20, Version,
+    WalletId,
 };
 use tollgate_wire::Refusal;
 
@@ -22,7 +23,7 @@ const POLL: Duration = Duration::from_millis(100);
 
 pub struct Holds {
     pub payer: WalletId,
-    name: Key,
+    run: RunId,
     /// The payer's rows, if they have their own keys.
     pub keyed: Option<KeyedRows>,
     /// Tells this call's holds from those of others.
@@ -54,14 +55,18 @@ pub enum Secured {
     Overtaken(TransferId),
 }
 
-/// The reference of one call's holds. It names the run, for a recovery that has its rows and not its records.
+/// The reference of one call's holds. Before version 20, nothing else says which run they are of.
 pub fn new_label(RunId { owner, name }: &RunId) -> Reference {
     let (call, owner) = (rand::random::<u64>(), owner.map_or(0, WalletId::get));
     format!("{LABEL}{name} of {owner} #{call:016x}").parse().expect("it has 118 bytes at most")
 }
 
-/// The run that has made this hold. Those of earlier releases have other references.
+/// The run that this hold claims to be of. That is sure only if it is the hold's [`run`](Transfer::run). Before
+/// version 20 a run named itself in the reference alone, where whoever may pay from the wallet can write the same.
 pub fn run_of(hold: &Transfer) -> Option<RunId> {
+    if let Some(run) = hold.run() {
+        return Some(run.clone());
+    }
     let (run, _) = hold.reference()?.as_str().strip_prefix(LABEL)?.rsplit_once(" #")?;
     let (name, owner) = run.rsplit_once(" of ")?;
     Some(RunId { owner: WalletId::new(owner.parse().ok()?), name: name.parse().ok()? })
@@ -114,10 +119,10 @@ impl Series {
 }
 
 impl Holds {
-    pub fn new(payer: WalletId, name: Key, label: Reference) -> Self {
+    pub fn new(payer: WalletId, run: RunId, label: Reference) -> Self {
         Self {
             payer,
-            name,
+            run,
             keyed: None,
             label,
             count: 0,
@@ -138,7 +143,7 @@ impl Holds {
     }
 
     fn next_id(&self) -> TransferId {
-        self.id(keys::of_hold(&self.name, self.count + 1))
+        self.id(keys::of_hold(&self.run.name, self.count + 1))
     }
 
     pub fn active_key(&self) -> Option<&Key> {
@@ -156,7 +161,7 @@ impl Holds {
 
     pub async fn survey(&mut self, requests: Requests<'_>) -> Result<(), Error> {
         let before = self.active_key().cloned();
-        let mut series = Series::read(requests, self.payer, &self.name).await?;
+        let mut series = Series::read(requests, self.payer, &self.run.name).await?;
         (self.count, self.barred) = (series.count, series.barred.take());
         if let Some(rows) = self.keyed.as_ref().filter(|_| series.captured.is_none()) {
             series = Series::read(requests, self.payer, &rows.least_key).await?;
@@ -185,10 +190,12 @@ impl Holds {
         requests: Requests<'_>,
         sum: Amount,
         (lifetime, quiet): (Duration, Duration),
+        version: Version,
     ) -> Result<Secured, Error> {
         let (seen, old) = (self.held(), self.active_key().map(|key| self.id(key.clone())));
         let mut request = authorization(self.next_id(), sum.max(seen), lifetime)
-            .with_reference(Some(self.label.clone()));
+            .with_reference(Some(self.label.clone()))
+            .with_run((version >= VERSION_20).then(|| self.run.clone()));
         let is_young =
             self.found_granted_at.is_some_and(|it| it.elapsed().unwrap_or_default() < quiet);
         match &old {

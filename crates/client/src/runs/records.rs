@@ -53,10 +53,8 @@ impl<'a> Recorded<'a> {
 
     /// A server of an earlier release would hang up on a request about a run.
     pub async fn check_version(&self) -> Result<(), Error> {
-        let client = self.requests.client;
-        let shard = self.id.shard(client.shard_map());
-        let version = self.requests.patiently(|| client.active_version(shard)).await;
-        if version.map_err(without_effect)? >= VERSION_19 {
+        let shard = self.id.shard(self.requests.client.shard_map());
+        if self.requests.version(shard).await? >= VERSION_19 {
             return Ok(());
         }
         Err(invalid(

@@ -1,10 +1,10 @@
 //! How a run makes its many requests: a window's worth at once, and each again while its failure may pass.
 
-use std::time::Instant;
+use std::{collections::HashMap, time::Instant};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::task::coop::unconstrained;
-use tollgate_ledger::{Tier, TransferId};
+use tollgate_ledger::{ShardId, Tier, TransferId, Version, WalletId};
 use tollgate_wire::Refusal;
 
 use super::Observer;
@@ -63,6 +63,25 @@ impl<'a> Requests<'a> {
                 None => return Err(Error { effect, ..error }),
             }
         }
+    }
+
+    /// The active version of each wallet's shard.
+    pub async fn versions(
+        self,
+        wallets: impl Iterator<Item = WalletId>,
+    ) -> Result<HashMap<WalletId, Version>, Error> {
+        let mut by_shard = HashMap::<_, Vec<_>>::new();
+        wallets.for_each(|it| by_shard.entry(self.client.shard_of(it)).or_default().push(it));
+        let ask = |(shard, wallets): (ShardId, Vec<_>)| async move {
+            let version = self.version(shard).await?;
+            Ok(wallets.into_iter().map(move |it| (it, version)))
+        };
+        let found = self.each(("holding", ROWS_AT_ONCE), by_shard, ask).await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    pub async fn version(self, shard: ShardId) -> Result<Version, Error> {
+        self.patiently(|| self.client.active_version(shard)).await.map_err(without_effect)
     }
 
     /// The committed outcome of an ID, unless it is unused.

@@ -28,6 +28,26 @@ pub struct RunEvent {
     pub place: Place,
 }
 
+/// What identifies a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RunName {
+    #[schema(value_type = String)]
+    pub name: Text<Key>,
+    pub owner: Option<Positive>,
+}
+
+impl From<RunId> for RunName {
+    fn from(RunId { owner, name }: RunId) -> Self {
+        Self { name: Text(name), owner: owner.map(Positive::from) }
+    }
+}
+
+impl From<RunName> for RunId {
+    fn from(RunName { name, owner }: RunName) -> Self {
+        Self { owner: owner.map(WalletId::from), name: name.0 }
+    }
+}
+
 /// A page of a draft begins. The shard's next events are its rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RunPage {

@@ -13,7 +13,7 @@ use tollgate_wire::Ticket;
 use utoipa::ToSchema;
 
 use super::{
-    Code, HoldStatus, IdempotencyKey, Object, Positive, Problem, Sum, Text, TierName,
+    Code, HoldStatus, IdempotencyKey, Object, Positive, Problem, RunName, Sum, Text, TierName,
     TransferIdText, asset_or_default, hold::replacing,
 };
 
@@ -325,6 +325,9 @@ pub struct Movement {
     /// With `replaces`: whether it may add free money.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub may_grow: Option<bool>,
+    /// For a hold that a run has made: that run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub run: Option<Box<RunName>>,
     /// True if it pays what its payer had. `amount` is then what it pays, unless it was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub up_to: Option<bool>,
@@ -392,6 +395,7 @@ impl Movement {
         Self {
             replaces,
             may_grow,
+            run: transfer.run().map(|run| Box::new(run.clone().into())),
             kind: match transfer.kind {
                 Kind::Payment(_) | Kind::Split => TransferKind::Payment,
                 Kind::Issue => TransferKind::Issue,

@@ -61,6 +61,7 @@ enum StoredDetail<'a> {
     Membership(Cow<'a, Membership>),
     Forced,
     UpTo(Amount),
+    Run(Cow<'a, crate::RunId>),
 }
 
 type StoredDetails<'a> = SmallVec<[StoredDetail<'a>; 4]>;
@@ -104,6 +105,7 @@ impl Serialize for Details {
             membership,
             is_forced,
             up_to,
+            run,
         }) = self.fields()
         {
             list.extend(reference.as_ref().map(Cow::Borrowed).map(StoredDetail::Reference));
@@ -115,6 +117,7 @@ impl Serialize for Details {
             list.extend(membership.as_deref().map(Cow::Borrowed).map(StoredDetail::Membership));
             list.extend(is_forced.then_some(StoredDetail::Forced));
             list.extend(up_to.map(StoredDetail::UpTo));
+            list.extend(run.as_deref().map(Cow::Borrowed).map(StoredDetail::Run));
         }
         list.serialize(to)
     }
@@ -131,6 +134,7 @@ impl<'de> Deserialize<'de> for Details {
                 StoredDetail::Capture(capture) => fields.capture = Some(capture.into_owned()),
                 StoredDetail::Asset(asset) => fields.asset = asset,
                 StoredDetail::RefundOf(id) => fields.refund_of = Some(id.into_owned().into()),
+                StoredDetail::Run(run) => fields.run = Some(run.into_owned().into()),
                 StoredDetail::Forced => fields.is_forced = true,
                 StoredDetail::UpTo(most) => fields.up_to = Some(most),
                 StoredDetail::Membership(it) => fields.membership = Some(it.into_owned().into()),

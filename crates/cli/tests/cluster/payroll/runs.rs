@@ -424,3 +424,20 @@ async fn a_token_cannot_confirm_a_guess_at_a_row_that_it_may_not_read() {
     pay("--key mar").await.says(0, "paid now: 1 row");
     pay("--key Mar").await.says(3, "run mar has the same payee");
 }
+
+#[tokio::test]
+async fn a_hold_names_its_run_only_for_a_token_that_reaches_the_owner() {
+    let group = Group::new().await;
+    let token = group.token("10-11").await;
+    group.pay(ROWS, &format!("--key jan --owner 11 --token {token}")).await.says(0, "");
+    let of = |owner| RunId { owner: WalletId::new(owner), name: "jan".parse().unwrap() };
+    let made = group.0.client.hold("10:jan.hold1".parse().unwrap()).await.unwrap();
+    assert_eq!(made.transfer.run(), Some(&of(11)));
+
+    let client = group.0.client.with_token(Some(token.as_str().into()));
+    for (owner, stranger) in [(12, WalletId::new(12)), (0, None)] {
+        let hold = authorization("10:h".parse().unwrap(), Amount(1), Duration::from_secs(60));
+        let error = client.authorize(hold.with_run(Some(of(owner)))).await.unwrap_err();
+        assert_eq!(error.refusal(), Some(&tollgate_wire::Refusal::OutOfRange(stranger)));
+    }
+}
