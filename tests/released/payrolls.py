@@ -10,14 +10,14 @@ PAYEES = range(1000, 1060)
 FUNDS = 1_000_000
 
 
-def write_payrolls(writer: Writer) -> Record:
+def write_payrolls(writer: Writer, needs_names: bool) -> Record:
     """Leaves a dev cluster and a file for each payroll. Each payroll has a payer of its own."""
     cluster, payrolls = writer.cluster, writer.record.payrolls
     cluster.dev(*SHAPE, *NEW, "--machines=3", "--set=simulated_rtt_us=100000")
     writer.call("POST", "/v1/wallets", {"ids": list(PAYEES)})
     for kills in [0, 1, 2]:
         for name in [f"salaries-{kills}", new_key(), None]:
-            payrolls.append(write_payroll(writer, 100 + len(payrolls), name, kills))
+            payrolls.append(write_payroll(writer, 100 + len(payrolls), name, kills, needs_names))
         # So few receipts are then under way at once that a run can be killed in the middle.
         cluster.run("set", "window=1")
     cluster.run("set", "--reset", "window")
@@ -27,7 +27,9 @@ def write_payrolls(writer: Writer) -> Record:
     return writer.record
 
 
-def write_payroll(writer: Writer, payer: int, name: str | None, kills: int) -> Json:
+def write_payroll(
+    writer: Writer, payer: int, name: str | None, kills: int, needs_name: bool
+) -> Json:
     """Without a `name`, the rows have keys. A run after a killed one takes over its hold."""
     amounts = {payee: payer * 10 + payee % 7 for payee in PAYEES if (payee - payer) % SHARDS == 1}
     lines = ["to,amount,reference" + ("" if name else ",key")]
@@ -36,7 +38,7 @@ def write_payroll(writer: Writer, payer: int, name: str | None, kills: int) -> J
     file, total = f"payroll-{payer}.csv", sum(amounts.values())
     (writer.cluster.folder / file).write_text("\n".join(lines) + "\n")
     arguments = ["transfer", f"--csv={file}", f"--from={payer}", "--hold-for=365d"]
-    arguments += [f"--key={name}"] if name else []
+    arguments += [f"--key={name}"] if name else [f"--key=payroll-{payer}"] * needs_name
 
     def spent() -> int:
         return int(FUNDS - writer.call("GET", f"/v1/wallets/{payer}")["final"])

@@ -12,6 +12,7 @@ from .market import MarketWriter
 from .payrolls import write_payrolls
 from .record import Record
 from .version_18 import UpgradeWriter, Writer18
+from .version_19 import Writer19, write_doubled_folder
 from .write import Writer, write_backup, write_folders, write_forgetful_folder
 
 SAMPLES = Path(__file__).with_name("samples")
@@ -35,14 +36,22 @@ FOLDERS: Recipes = {
     "folder-15-shared": ("f6c168bc", lambda it: write_folders(Writer18(it))),
     "folder-15-process-per-replica": ("f6c168bc", lambda it: write_folders(Writer18(it), ALONE)),
     "folder-15-forgetful": ("f6c168bc", lambda it: write_forgetful_folder(Writer18(it))),
+    "folder-16-shared": ("fc1cbfc0", lambda it: write_folders(Writer19(it))),
+    "folder-16-process-per-replica": ("fc1cbfc0", lambda it: write_folders(Writer19(it), ALONE)),
+    "folder-16-forgetful": ("fc1cbfc0", lambda it: write_forgetful_folder(Writer19(it))),
+    "folder-16-doubled-with-store": ("fc1cbfc0", lambda it: write_doubled_folder(Writer19(it))),
 }
-PAYROLLS: Recipes = {"payrolls-15": ("f6c168bc", lambda it: write_payrolls(Writer(it)))}
+PAYROLLS: Recipes = {
+    "payrolls-15": ("f6c168bc", lambda it: write_payrolls(Writer(it), needs_names=False)),
+    "payrolls-16": ("fc1cbfc0", lambda it: write_payrolls(Writer(it), needs_names=True)),
+}
 BACKUPS: Recipes = {
     "backup-6": ("22038bf", lambda it: write_backup(Writer(it))),
     "backup-7": ("6306e1d", lambda it: write_backup(Writer(it))),
     "backup-8": ("d3b4137", lambda it: write_backup(Writer(it))),
     "backup-9": ("288e0d4b", lambda it: write_backup(MarketWriter(it), is_incremental=True)),
     "backup-10": ("f6c168bc", lambda it: write_backup(Writer18(it), is_incremental=True)),
+    "backup-11": ("fc1cbfc0", lambda it: write_backup(Writer19(it), is_incremental=True)),
 }
 
 
