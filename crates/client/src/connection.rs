@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{VERSION_18, VERSION_19, Version};
+use tollgate_ledger::{Version, Versions};
 use tollgate_wire::{
     Buffer, Call, Cluster, LoopId, Node, Response,
     frame::{
@@ -207,7 +207,7 @@ impl Connection {
     }
 
     pub fn can_have_trunk(&self) -> bool {
-        self.shared_loop().is_some() && self.newest >= Some(VERSION_19)
+        self.shared_loop().is_some()
     }
 
     /// Whether it would gain by a trunk, and may ask for one.
@@ -413,7 +413,7 @@ pub(crate) fn pop_welcome(input: &mut Buffer) -> Result<Option<(Accepted, Versio
     })?;
     match welcome {
         None => Ok(None),
-        Some(ClientWelcome::Accepted(accepted)) => Ok(Some((accepted, VERSION_18))),
+        Some(ClientWelcome::Accepted(accepted)) => Ok(Some((accepted, Versions::OURS.oldest))),
         Some(ClientWelcome::Speaking(accepted, versions)) => Ok(Some((accepted, versions.newest))),
         Some(ClientWelcome::Refused(why)) => Err(Loss::Mismatch(why)),
     }

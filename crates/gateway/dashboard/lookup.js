@@ -74,7 +74,6 @@ const reference = (transfer) => transfer.reference && h("bdi.reference", transfe
 
 async function wallet(id) {
   const [found, { events }] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, { limit: HISTORY_SHOWN })]);
-  // A cluster lists holds only once its upgrade is finalized.
   const listed = found.held && await get(`wallets/${encodeURIComponent(id)}/holds?limit=${HISTORY_SHOWN}`).catch((error) => ({ error }));
   return [
     h("h3", `Wallet ${found.id} `, found.closed && pill("closed"), found.frozen && pill("frozen")),

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
 use tollgate_client::{CaFile, Options};
-use tollgate_ledger::Version;
 use tollgate_wire::{Cluster, Machine, clock};
 
 use self::certificates::Certificates;
@@ -28,7 +27,6 @@ const CERTIFICATES_FRESH: Duration = Duration::from_secs(60);
 /// Looks at every machine now. It shows nobody the token in `options`.
 pub async fn survey(
     cluster: &Cluster,
-    active_version: Option<Version>,
     options: &Options,
     has_gateway: impl Fn(&Machine) -> bool,
 ) -> Machines {
@@ -36,25 +34,18 @@ pub async fn survey(
         gateways::survey(cluster, options.clone(), has_gateway),
         certificates::survey(cluster, options.ca_file.as_ref()),
     );
-    describe(cluster, active_version, gateways, certificates)
+    describe(cluster, gateways, certificates)
 }
 
 fn describe(
     cluster: &Cluster,
-    active_version: Option<Version>,
     gateways: Vec<GatewayStatus>,
     mut certificates: Certificates,
 ) -> Machines {
     certificates.add_companies(&gateways);
     let mut advice = Vec::from_iter(gateways::advice(&gateways));
-    let mut warnings = certificates.warnings();
-    match removals::advice(cluster, &gateways, &certificates.unproven) {
-        Some(due) if removals::degrades(active_version) => advice.push(due),
-        Some(due) => {
-            warnings.push(format!("A removed machine's key may still work. {}", due.remedy))
-        }
-        None => {}
-    }
+    advice.extend(removals::advice(cluster, &gateways, &certificates.unproven));
+    let warnings = certificates.warnings();
     Machines { advice, warnings, gateways, certificates: certificates.expiries }
 }
 
@@ -81,14 +72,9 @@ impl RecentLooks {
     }
 
     /// What is wrong, as far as the gateways alone can tell.
-    pub async fn gateway_advice(
-        &self,
-        cluster: &Cluster,
-        active_version: Option<Version>,
-        ca: Option<&CaFile>,
-    ) -> Vec<Advice> {
+    pub async fn gateway_advice(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Vec<Advice> {
         let gateways = self.gateways(cluster, ca).await;
-        describe(cluster, active_version, gateways, Certificates::default()).advice
+        describe(cluster, gateways, Certificates::default()).advice
     }
 
     async fn gateways(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Vec<GatewayStatus> {
@@ -99,17 +85,12 @@ impl RecentLooks {
         recent(&self.gateways, GATEWAYS_FRESH, look).await
     }
 
-    pub async fn survey(
-        &self,
-        cluster: &Cluster,
-        active_version: Option<Version>,
-        ca: Option<&CaFile>,
-    ) -> Machines {
+    pub async fn survey(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Machines {
         let (gateways, certificates) = tokio::join!(
             self.gateways(cluster, ca),
             recent(&self.certificates, CERTIFICATES_FRESH, certificates::survey(cluster, ca)),
         );
-        describe(cluster, active_version, gateways, certificates)
+        describe(cluster, gateways, certificates)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadName, Books, VERSION_19, Version, WalletId, books::Front};
+use crate::{BadName, Books, WalletId, books::Front};
 
 /// How many administrative acts a shard remembers.
 pub const ADMIN_ACTS_KEPT: usize = 10_000;
@@ -61,14 +61,6 @@ impl Scope {
     pub fn includes(self, need: Self) -> bool {
         // An audit, a freeze or a move has to look at what it works on.
         self == need || self == need.widest() || need == Self::Read && self.widest() == Self::Admin
-    }
-
-    /// The version that a shard needs in order to grant it, or 0 if any will do.
-    pub fn version(self) -> Version {
-        match self {
-            Self::Read | Self::Transfer | Self::Issue | Self::Admin => 0,
-            Self::Force | Self::Redeem | Self::Freeze | Self::Audit => VERSION_19,
-        }
     }
 
     /// The word that users see.

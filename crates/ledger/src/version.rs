@@ -35,7 +35,7 @@ pub struct Versions {
 impl Versions {
     /// Those of this program. The made-up successor, which only tests build, speaks one more.
     pub const OURS: Self =
-        Self { oldest: VERSION_18, newest: NEWEST + cfg!(feature = "successor") as Version };
+        Self { oldest: VERSION_19, newest: NEWEST + cfg!(feature = "successor") as Version };
 
     /// Whether such a program can serve books at this stage.
     pub fn fit(self, stage: Stage) -> bool {
@@ -48,7 +48,7 @@ impl Versions {
     }
 }
 
-/// `versions 18 to 19`, or with `{:#}` only `18 to 19`.
+/// `versions 19 to 20`, or with `{:#}` only `19 to 20`.
 impl fmt::Display for Versions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { oldest, newest } = *self;

@@ -124,7 +124,7 @@ impl LocalCluster {
             secrets,
             gateway_arguments: Vec::new(),
             insecure: false,
-            leaves_version_17: true,
+            leaves_old_version: true,
             json_logs,
             log_to_stdout: false,
         };

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use tokio::time::sleep;
 use tollgate_client::{Client, Error};
-use tollgate_ledger::VERSION_19;
 use tollgate_wire::{Cluster, Node, Refusal, ReplicaStatus, Reply, Request, ReshardOrder};
 
 use crate::{placement, ports::Ports};
@@ -79,10 +78,6 @@ fn check(
         let Ok(status) = status else {
             bail!("replica {node} does not answer; bring it back, or replace its machine")
         };
-        ensure!(
-            status.versions.stage.active >= VERSION_19,
-            "it needs version 19; run `tollgate upgrade finalize` first"
-        );
         let families = status.settings.families(cluster.shard_count());
         ensure!(
             families.fit(goal),

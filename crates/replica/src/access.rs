@@ -127,8 +127,7 @@ impl Access {
         match scopes {
             [] => Err(Refusal::Unauthenticated),
             _ if scopes.iter().any(|it| it.includes(need)) => Ok(TokenId::of(token)),
-            // A client of version 18 could not read the narrower scope.
-            _ => Err(Refusal::Forbidden(need.widest())),
+            _ => Err(Refusal::Forbidden(need)),
         }
     }
 }

@@ -19,7 +19,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Archive, Books, Op, ReshardAttempt, ReshardStep, ShardId, VERSION_19};
+use tollgate_ledger::{Archive, Books, Op, ReshardAttempt, ReshardStep, ShardId};
 use tollgate_shard::{Caller, Leader};
 use tollgate_wire::{
     Cluster, Node, Refusal, Reply, Request, ReshardOrder, Resharding, Settings, Trouble,
@@ -354,7 +354,7 @@ impl Doubling {
     fn misfit(own: &Local<impl Archive>, fitness: &Fitness) -> Option<String> {
         let (books, shards) = (own.books, own.cluster().shard_count());
         let (families, stage) = (fitness.settings.families(shards), books.stage());
-        Some(if stage.active < VERSION_19 || stage.active < stage.accepted {
+        Some(if stage.active < stage.accepted {
             "has not finalized its upgrade".into()
         } else if books.is_recovering() {
             "is recovering from a restore".into()

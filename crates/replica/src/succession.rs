@@ -10,7 +10,7 @@ use std::{
 };
 
 use tollgate_consensus::{Bequeathed, Consensus, Position, Recovering};
-use tollgate_ledger::{Archive, Batch, Books, Op, VERSION_19};
+use tollgate_ledger::{Archive, Batch, Op};
 use tollgate_shard::Leader;
 use tollgate_wire::{Cluster, Introduction, LogEnd, Node, Placement, Seat};
 
@@ -331,7 +331,6 @@ impl Succession {
                     .filter(|&(node, joiner)| {
                         node != self.node && file.is_on(node, &joiner.machine)
                     })
-                    .filter(|_| has_bequests(own.cluster(), own.books))
                     .map(|(node, _)| node.seat);
                 if !self.withholds_move() {
                     own.out.moves.push(file.clone());
@@ -357,11 +356,6 @@ pub(crate) fn keeps_log_for_joiner(
     };
     leader.keeps_log_for.take_if(is_done);
     leader.keeps_log_for.is_some()
-}
-
-/// Whether every replica can read the messages by which a holder resigns.
-pub(crate) fn has_bequests(cluster: &Cluster, books: &Books) -> bool {
-    books.stage().max(cluster.first_stage()).active >= VERSION_19
 }
 
 /// The seat in the shard of `node` that has a joiner, and so should not lead.

@@ -1,8 +1,6 @@
 //! What a replica does about [versions](tollgate_wire::upgrade).
 
-use tollgate_ledger::{
-    Archive, Batch, Books, FIRST_VERSION, Op, Stage, Term, VERSION_19, Version, Versions,
-};
+use tollgate_ledger::{Archive, Batch, Books, FIRST_VERSION, Op, Stage, Term, Versions};
 use tollgate_wire::{Cluster, Refusal, Trouble, upgrade::VersionStatus};
 
 use crate::local::Local;
@@ -106,23 +104,8 @@ impl Versioning {
         } else if stage != self.announced {
             self.announced = stage;
             own.out.accepted = Some(stage.accepted);
-            // Only by then has every peer's folder been closed to programs that cannot read a promise.
-            if stage.active >= VERSION_19 || Self::has_logged_activation(own, VERSION_19) {
-                own.consensus.begin_asking_promises();
-            }
         }
         Ok(())
-    }
-
-    /// Whether its log activates `version` in an entry that it has yet to apply. After a power cut, it
-    /// may not learn that this has committed until its shard has a leader.
-    fn has_logged_activation(own: &Local<impl Archive>, version: Version) -> bool {
-        let activates = |op: &Op| matches!(op, Op::Upgrade(it) if it.active >= version);
-        let unapplied = own.consensus.unapplied_after(own.applied);
-        stage_of(own.books, own.cluster()).accepted >= version
-            && unapplied
-                .filter_map(|it| Batch::decode(&it.data))
-                .any(|it| it.ops.iter().any(activates))
     }
 
     /// Says whether this is the first stage that it cannot go by.

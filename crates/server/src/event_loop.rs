@@ -407,7 +407,7 @@ mod tests {
             dir: dir.into(),
             secrets: None,
             insecure: true,
-            leaves_version_17: false,
+            leaves_old_version: false,
             memory_bytes: MEMORY_BYTES_MIN,
             loops: Some(loops),
             is_supervised: false,

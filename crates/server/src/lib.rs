@@ -64,9 +64,9 @@ pub struct Options {
     pub secrets: Option<PathBuf>,
     /// The operator's consent to run without TLS and tokens.
     pub insecure: bool,
-    /// The operator's consent to bring books of version 17 to version 18, which cannot be undone. It
-    /// then talks to no server that could run at version 17.
-    pub leaves_version_17: bool,
+    /// The operator's consent to bring books of version 17 or 18 to version 19, which cannot be undone.
+    /// It then talks to no server that could run at those versions.
+    pub leaves_old_version: bool,
     /// What its replicas may use together. A server of one replica has fixed limits within that.
     pub memory_bytes: u64,
     /// How many event loops a shared server runs, if not as many as suit its machine.

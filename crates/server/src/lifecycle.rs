@@ -63,8 +63,8 @@ pub struct Lifecycle {
     dir: PathBuf,
     store: Store,
     donors: Donors,
-    /// See [`Options::leaves_version_17`](crate::Options::leaves_version_17).
-    leaves_version_17: bool,
+    /// See [`Options::leaves_old_version`](crate::Options::leaves_old_version).
+    leaves_old_version: bool,
     seats: BTreeMap<Node, Seat>,
     /// Whether they all ran at the last poll, and none has stopped or been added since.
     is_settled: bool,
@@ -126,7 +126,7 @@ impl Lifecycle {
         now: Instant,
         (server, event_loop, machine, dir): (ServerId, LoopId, String, PathBuf),
         cluster: &Cluster,
-        (store, donors, leaves_version_17): (Store, Donors, bool),
+        (store, donors, leaves_old_version): (Store, Donors, bool),
         threads: &Threads,
         notifier: Notifier,
     ) -> Self {
@@ -138,7 +138,7 @@ impl Lifecycle {
             dir,
             store,
             donors,
-            leaves_version_17,
+            leaves_old_version,
             seats: BTreeMap::new(),
             is_settled: false,
             threads: threads.share(&notifier),
@@ -184,9 +184,9 @@ impl Lifecycle {
         for node in due {
             let (view, machine) = (self.view.clone(), self.machine.clone());
             let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
-            let (donors, leaves_17) = (self.donors.clone(), self.leaves_version_17);
+            let (donors, leaves_old) = (self.donors.clone(), self.leaves_old_version);
             self.threads.loaders.run(move || {
-                let loaded = load((&store, &donors), cluster, (&view, &machine), node, leaves_17);
+                let loaded = load((&store, &donors), cluster, (&view, &machine), node, leaves_old);
                 let context = || format!("cannot run replica {node} in {}", dir.display());
                 Event::Loaded(node, loaded.with_context(context))
             });
@@ -325,7 +325,7 @@ fn load(
     cluster: Arc<Cluster>,
     (view, machine): (&Cluster, &str),
     node: Node,
-    leaves_version_17: bool,
+    leaves_old_version: bool,
 ) -> Result<Box<Loaded>> {
     let _span = tracing::error_span!("replica", %node).entered();
     store.give_up_unreadable(view, node, || donors.can_rebuild(view, &[node]))?;
@@ -338,8 +338,8 @@ fn load(
     let handle = archive.handle();
     let replica = panic::catch_unwind(AssertUnwindSafe(|| {
         let mut replica = Replica::on_machine(machine, boot, archive, clock::now());
-        if leaves_version_17 {
-            replica.allow_leaving_version_17();
+        if leaves_old_version {
+            replica.allow_leaving_old_version();
         }
         replica.replay();
         replica.search_log(|read| store.read_log(node, read)).map(|()| replica)

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use tollgate_ledger::{Books, Op, VERSION_19};
+use tollgate_ledger::{Books, Op};
 
 /// Times that are this close are the same, as they are to the clocks' median.
 const TOLERANCE_MS: u64 = 1_000;
@@ -39,10 +39,10 @@ impl Dating {
 
     /// Gives the op that must come before whatever is dated `wall_ms`.
     #[inline]
-    pub fn poll(&mut self, now: Instant, wall_ms: u64, books: &Books) -> Option<Op> {
+    pub fn poll(&mut self, now: Instant, wall_ms: u64) -> Option<Op> {
         let is_sure = self.doubt_ms == 0;
         match self.state {
-            State::Sure if is_sure || books.version() < VERSION_19 => return None,
+            State::Sure if is_sure => return None,
             State::Sure => {
                 self.state = State::Measuring { since: now, date_ms: wall_ms };
                 return Some(Op::Doubt);
@@ -66,7 +66,7 @@ impl Dating {
 mod tests {
     use std::time::Duration;
 
-    use tollgate_ledger::{MemoryArchive, Stage};
+    use tollgate_ledger::{MemoryArchive, Stage, VERSION_19};
 
     use super::*;
 
@@ -79,7 +79,7 @@ mod tests {
         let (mut dating, start) = (Dating::new(&books), Instant::now());
         Vec::from_iter((0..).zip(readings_s).filter_map(|(second, &(wall_s, doubt_s))| {
             dating.set_doubt(doubt_s * 1_000);
-            dating.poll(start + Duration::from_secs(second), wall_s * 1_000, &books)
+            dating.poll(start + Duration::from_secs(second), wall_s * 1_000)
         }))
     }
 

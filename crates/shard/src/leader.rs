@@ -997,7 +997,7 @@ impl Leader {
         log: &mut dyn Log,
         sums: &dyn Sums,
     ) -> bool {
-        if let Some(op) = self.dating.poll(cx.now, wall_ms, cx.books) {
+        if let Some(op) = self.dating.poll(cx.now, wall_ms) {
             self.commons.proposer.push_urgent(op);
         }
         self.intake.note_poll(cx.now);

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tollgate_ledger::{
-    Books, Destination, Families, ShardId, Transfer, TransferId, VERSION_19, WalletId,
-};
+use tollgate_ledger::{Books, Destination, Families, ShardId, Transfer, TransferId, WalletId};
 use tollgate_wire::{BATCH_MAX, Budget, Gate, Refusal, Request, Settings, Trial, after_flaw};
 
 use crate::{
@@ -108,9 +106,6 @@ pub fn check_overrides(
     let weights_max = count_weights(&names).max(Settings::WEIGHTS_MAX);
     for (name, value) in changes {
         if name == Families::SETTING {
-            if books.version() < VERSION_19 {
-                return Err("families can be lowered only once the upgrade is finalized".into());
-            }
             in_force.families(books.shards()).check_change(*value, books.shards())?;
         }
         if let Some(value) = value {

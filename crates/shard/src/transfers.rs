@@ -8,8 +8,7 @@ mod groups;
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Op, Reason, Receipt, ShardId, Status, Tally, Term, Tier, Transfer, TransferId,
-    VERSION_19, WalletId,
+    Amount, Op, Reason, Receipt, ShardId, Status, Tally, Term, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{Refusal, Reply, Settings, Trial};
@@ -712,8 +711,7 @@ impl Transfers {
         let news = if hope == Some(Hope::Unused) {
             Some(DelayNews::Unused)
         } else {
-            (coming.is_none() && cx.books.version() >= VERSION_19 && has_ended(cx, &query.id))
-                .then_some(DelayNews::Ended)
+            (coming.is_none() && has_ended(cx, &query.id)).then_some(DelayNews::Ended)
         };
         let notice =
             news.map(|news| DelayNotice { id: query.id.clone(), payee: query.payee, news });

@@ -24,9 +24,9 @@ pub enum Error {
     )]
     Format { found: String, readable: RangeInclusive<u32> },
     #[error(
-        "the data folder is at version 17, and this release cannot run beside the programs of that \
-         version; nothing was changed. Either finalize version 18 with release f6c168bc first, or stop \
-         every machine and start each with --leave-version-17, which cannot be undone"
+        "the data folder is at version 17 or 18, and this release cannot run beside the programs of \
+         those versions; nothing was changed. Either finalize version 19 with release fc1cbfc0 first, \
+         or stop every machine and start each with --leave-old-version, which cannot be undone"
     )]
     Unfinalized,
     #[error("the data folder already holds a replica; a new cluster needs an empty one")]

@@ -12,7 +12,7 @@
 mod plain;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tollgate_ledger::{VERSION_19, Versions, plain::Reader};
+use tollgate_ledger::{Versions, plain::Reader};
 
 pub use self::plain::{
     decode_client, decode_server, encode_call, encode_overloaded, encode_response, skip_plain,
@@ -52,7 +52,7 @@ pub type Welcome = Result<Accepted, String>;
 /// A [`Welcome`] as the client library reads it. Its first two variants have that one's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientWelcome {
-    /// From a server that speaks nothing after version 18, or to such a client.
+    /// On any connection but a client's main one.
     Accepted(Accepted),
     Refused(String),
     /// With the versions that the server speaks. It would hang up on a request of a later one.
@@ -62,9 +62,7 @@ pub enum ClientWelcome {
 impl Hello {
     /// Whether its sender is to be told [which versions](ClientWelcome::Speaking) the server speaks.
     pub fn asks_for_versions(&self) -> bool {
-        self.from.is_none()
-            && self.versions.newest >= VERSION_19
-            && matches!(self.purpose, Some(Purpose::Main(_)))
+        self.from.is_none() && matches!(self.purpose, Some(Purpose::Main(_)))
     }
 }
 

@@ -3,7 +3,6 @@
 //! To add an option, give it a field here, and a variant at the end of [`Choice`].
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tollgate_ledger::{VERSION_19, Version};
 
 /// The options of one sending of a transfer. A `bool` converts to the usual ones, with that `downgrade`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,15 +32,9 @@ impl Handling {
     pub fn is_plain(self) -> bool {
         self == self.downgrade.into()
     }
-
-    /// The version that a shard needs in order to follow it.
-    #[inline]
-    pub fn version(self) -> Version {
-        if self.is_plain() { 0 } else { VERSION_19 }
-    }
 }
 
-/// The first two variants have the bytes of the `bool` that version 18 sends.
+/// Plain handling takes one byte.
 #[derive(Serialize, Deserialize)]
 enum Form {
     WithoutDowngrade,
@@ -90,12 +83,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn plain_handling_has_the_bytes_of_version_18_and_any_other_needs_19() {
+    fn plain_handling_takes_one_byte_and_any_handling_is_read_back() {
         for downgrade in [false, true] {
             let plain = Handling::from(downgrade);
             assert_eq!(postcard::to_stdvec(&plain), postcard::to_stdvec(&downgrade));
             let other = Handling { wait_for_funds: false, ..plain };
-            assert_eq!([plain, other].map(Handling::version), [0, VERSION_19]);
             for handling in [plain, other] {
                 let bytes = postcard::to_stdvec(&handling).unwrap();
                 assert_eq!(postcard::from_bytes(&bytes), Ok(handling));

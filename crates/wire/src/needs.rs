@@ -4,9 +4,9 @@
 
 use std::slice::from_ref;
 
-use tollgate_ledger::{Grant, Kind, Scope, Transfer, TransferId, Version};
+use tollgate_ledger::{Kind, Scope, Transfer, TransferId, Version};
 
-use crate::{Handling, Member, Reach, Request};
+use crate::{Member, Reach, Request};
 
 /// What a request needs in order to be served.
 #[derive(Clone, Debug)]
@@ -88,9 +88,7 @@ impl Request {
         let admin = |gate| Needs::new(Some(Scope::Admin), Reach::Everything, gate);
         let public = || Needs::new(None, Reach::Nothing, AnyReplica);
         match self {
-            Self::Submit { transfer, handling, after, .. } => {
-                Needs::to_submit(transfer, *handling, after)
-            }
+            Self::Submit { transfer, after, .. } => Needs::to_submit(transfer, after),
             Self::Group(members) => Needs::to_group(members),
             Self::Cancel(transfer) => {
                 let budget = Budget::Small(transfer.details.heap_bytes());
@@ -121,35 +119,25 @@ impl Request {
             }
             Self::Bound(wallet, ..) => {
                 let (reach, gate) = (Reach::change(from_ref(wallet)), ReadIndex(Budget::Wallets));
-                Needs {
-                    version: tollgate_ledger::VERSION_19,
-                    ..Needs::new(Some(Scope::Admin), reach, gate)
-                }
+                Needs::new(Some(Scope::Admin), reach, gate)
             }
             Self::Run(request) => {
                 let (scope, reach) = request.rights();
                 let gate = ReadIndex(Budget::Small(request.bytes()));
-                Needs {
-                    version: tollgate_ledger::VERSION_19,
-                    ..Needs::new(Some(scope), reach, gate)
-                }
+                Needs::new(Some(scope), reach, gate)
             }
             Self::Balances(wallets) => {
                 let gate = ReadIndex(Budget::Balances(wallets.len()));
                 read(Reach::read(wallets), gate).traffic().batch(wallets.len())
             }
-            Self::History { wallet, limit, .. } => {
+            Self::History { wallet, limit, .. }
+            | Self::Holds { wallet, limit, .. }
+            | Self::RecentHistory { wallet, limit, .. } => {
                 read(Reach::read(from_ref(wallet)), ReadIndex(Budget::History(*limit))).traffic()
-            }
-            Self::Holds { wallet, limit, .. } | Self::RecentHistory { wallet, limit, .. } => {
-                let needs = read(Reach::read(from_ref(wallet)), ReadIndex(Budget::History(*limit)));
-                Needs { version: tollgate_ledger::VERSION_19, ..needs.traffic() }
             }
             Self::Statement(query) | Self::Search(query, _) => {
                 let gate = ReadIndex(Budget::History(query.limit));
-                let needs = read(Reach::read(from_ref(&query.wallet)), gate).traffic();
-                let is_search = matches!(self, Self::Search(..));
-                Needs { version: if is_search { tollgate_ledger::VERSION_19 } else { 0 }, ..needs }
+                read(Reach::read(from_ref(&query.wallet)), gate).traffic()
             }
             Self::Feed { wallet: Some(wallet), .. } => {
                 read(Reach::read(from_ref(wallet)), Confirmed(Budget::Feed)).light()
@@ -163,28 +151,24 @@ impl Request {
             Self::Checkpoint(_) => {
                 Needs::new(Some(Scope::Audit), Reach::ReadAll, Confirmed(Budget::Audit))
             }
-            Self::Recover(_) => Needs { version: tollgate_ledger::VERSION_19, ..admin(Log) },
+            Self::Recover(_) => admin(Log),
             Self::Reshard(_) => {
                 let gate = Confirmed(Budget::ClusterFile);
-                Needs { version: tollgate_ledger::VERSION_19, ..admin(gate).asked_twice() }
+                admin(gate).asked_twice()
             }
-            Self::Store(_) => {
-                Needs { version: tollgate_ledger::VERSION_19, ..admin(Log).asked_twice() }
-            }
+            Self::Store(_) => admin(Log).asked_twice(),
             Self::Pages { .. } => admin(Confirmed(Budget::Audit)),
             Self::Keep { .. } => admin(Confirmed(Budget::Small(0))),
             Self::Grants | Self::TokenLimits | Self::AdminActs => admin(ReadIndex(Budget::Audit)),
             // A revocation does no harm if it comes late.
             Self::Grant(grant) if grant.scopes.is_empty() => admin(Log),
-            Self::Grant(grant) => admin(Log).granting(grant),
-            Self::GrantWithin(both) => admin(Log).granting(&both.0),
+            Self::Grant(_) | Self::GrantWithin(_) => admin(Log).asked_twice(),
             Self::Set(_) | Self::CopyAndMove(_) => admin(Log).asked_twice(),
             Self::Move(_) | Self::Upgrade(_) => admin(Log),
             Self::HandOver(_) => admin(Confirmed(Budget::Admin)),
             Self::Reconfigure(_) => admin(AnyReplicaOrConfirmed(Budget::ClusterFile)),
             Self::Authorize(scope) => {
-                let needs = Needs::new(Some(*scope), Reach::Nothing, Confirmed(Budget::Small(0)));
-                Needs { version: scope.version(), ..needs.light() }
+                Needs::new(Some(*scope), Reach::Nothing, Confirmed(Budget::Small(0))).light()
             }
             // These two are for a replica that has no leader. Only a dev cluster takes faults.
             Self::Fault(_) => admin(AnyReplica),
@@ -217,9 +201,8 @@ impl<'a> Needs<'a> {
     /// What a [`Request::Submit`] needs. Whether a payment is refused or made to wait shows if the balance
     /// covers it. An instant payment cannot afford a read index, so the lease stands in for one.
     #[inline]
-    pub fn to_submit(transfer: &'a Transfer, handling: Handling, after: &'a [TransferId]) -> Self {
-        let needs = Self::to_make(transfer, Gate::Lease(Budget::Payment(transfer, after)));
-        Self { version: needs.version.max(handling.version()), ..needs.traffic() }
+    pub fn to_submit(transfer: &'a Transfer, after: &'a [TransferId]) -> Self {
+        Self::to_make(transfer, Gate::Lease(Budget::Payment(transfer, after))).traffic()
     }
 
     /// A group's token must be allowed every payer.
@@ -229,11 +212,7 @@ impl<'a> Needs<'a> {
         let (reach, gate) = (Reach::Change(payers.collect()), Gate::Lease(Budget::Group(members)));
         let is_forced = members.iter().any(|it| it.transfer.is_forced());
         let scope = if is_forced { Scope::Force } else { Scope::Transfer };
-        Self {
-            version: tollgate_ledger::VERSION_19,
-            work: Some(members.len().max(1)),
-            ..Self::new(Some(scope), reach, gate).traffic()
-        }
+        Self { work: Some(members.len().max(1)), ..Self::new(Some(scope), reach, gate).traffic() }
     }
 
     /// Each kind of transfer names its scope, and all the wallets that it takes money from or issues to.
@@ -251,11 +230,6 @@ impl<'a> Needs<'a> {
             None => Reach::change(wallets),
         };
         Self { version: transfer.version(), ..Self::new(Some(scope), reach, gate) }
-    }
-
-    fn granting(self, grant: &Grant) -> Self {
-        let version = grant.scopes.iter().map(|it| it.version()).max().unwrap_or(0);
-        Self { version, ..self.asked_twice() }
     }
 
     /// It costs no more to take than a payment.

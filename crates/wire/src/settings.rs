@@ -38,11 +38,9 @@ pub struct Settings {
     /// The most assets that one shard may issue, beside the default.
     pub assets_max: u64,
     /// How many [families](Self::families) a cluster was founded with. Only an override can change it.
-    // `f6c168bc` cannot read a status that names this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub families: Option<u16>,
     /// The zones in which the shards are led, in turn.
-    // `f6c168bc` cannot read a status that names this.
     #[serde(skip_serializing_if = "Homes::is_empty")]
     pub homes: Homes,
     /// How often a checkpoint is cut.

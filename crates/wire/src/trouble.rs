@@ -226,7 +226,7 @@ impl Trouble {
             }
             Self::WrongVersion { .. } => {
                 "Start its machine on the same folder with a release that speaks that version. To \
-                 leave version 17, see docs/upgrades.md. Nothing was discarded."
+                 leave an old version, see docs/upgrades.md. Nothing was discarded."
             }
             Self::UnreadableEntry { .. } => {
                 "Start it with the same release as its peers. If it has that already and they are \

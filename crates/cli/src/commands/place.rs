@@ -50,7 +50,7 @@ impl Place {
             secrets: is_secure.then(|| self.secrets.clone().unwrap_or_else(beside)),
             gateway_arguments: Vec::new(),
             insecure: self.insecure,
-            leaves_version_17: false,
+            leaves_old_version: false,
             memory_bytes: None,
             json_logs: false,
             log_to_stdout: false,

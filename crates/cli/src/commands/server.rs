@@ -63,10 +63,10 @@ struct Common {
 
 #[derive(clap::Args)]
 pub struct OldFolder {
-    /// Open a folder whose upgrade to version 18 was never finalized. Stop all machines first, and start
-    /// each with this. There is no way back
-    #[arg(long, env = "TOLLGATE_LEAVE_VERSION_17")]
-    pub leave_version_17: bool,
+    /// Open a folder that is still at version 17 or 18. Stop all machines first, and start each with
+    /// this. There is no way back
+    #[arg(long, alias = "leave-version-17", env = "TOLLGATE_LEAVE_OLD_VERSION")]
+    pub leave_old_version: bool,
 }
 
 pub fn run_server(ServerArgs { machine, memory, loops, common }: ServerArgs) -> Result<Exit> {
@@ -97,7 +97,7 @@ fn run(
         dir,
         secrets,
         insecure,
-        leaves_version_17: old_folder.leave_version_17,
+        leaves_old_version: old_folder.leave_old_version,
         memory_bytes,
         loops,
         is_supervised: tollgate_local::is_supervised(),

@@ -84,8 +84,7 @@ pub async fn run(Args { check, exempt, format, remote }: Args) -> Result<Exit> {
         let cluster = client.cluster();
         let is_led = status.iter().flat_map(|it| &it.shards).all(|it| it.leader.is_some());
         let has_gateway = |it: &_| exempt.expects_gateway(&cluster, it);
-        let active_version = status.as_ref().ok().and_then(|it| it.active_version);
-        let machines = machines::survey(&cluster, active_version, &options, has_gateway).await;
+        let machines = machines::survey(&cluster, &options, has_gateway).await;
         let Machines { gateways, certificates, advice, warnings } =
             machines.unless_leaderless(is_led);
         // Once certificates have expired no replica can be asked, and only their warning says why.

@@ -41,13 +41,13 @@ pub async fn run(args: Args) -> Result<Exit> {
     let launch = Launch {
         gateway_arguments: args.company.arguments(&cluster)?,
         memory_bytes: args.memory.memory,
-        leaves_version_17: args.old_folder.leave_version_17,
+        leaves_old_version: args.old_folder.leave_old_version,
         json_logs: args.logging.json_logs,
         log_to_stdout: args.log_to_stdout,
         ..launch
     };
     let mut supervisor = Supervisor::open(launch, cluster).await?;
-    for dir in supervisor.due_folders().iter().filter(|_| !args.old_folder.leave_version_17) {
+    for dir in supervisor.due_folders().iter().filter(|_| !args.old_folder.leave_old_version) {
         tollgate_storage::check_finalized(dir, supervisor.cluster())
             .with_context(|| format!("cannot run {}", dir.display()))?;
     }

@@ -3,7 +3,6 @@
 //! A rotation writes into `ca.pem` how many machines had been removed when it began. No removal is ever
 //! undone, so a lower count than the cluster file's means that some key is still good.
 
-use tollgate_ledger::{VERSION_19, Version};
 use tollgate_wire::Cluster;
 
 use crate::api::{Advice, Finding, GatewayStatus, Severity};
@@ -31,10 +30,4 @@ pub fn advice(
         reason: format!("it is still accepted by {}", names.join(", ")),
     });
     Advice::new(Severity::Degraded, "rotation_due", finding, REMEDY)
-}
-
-/// Whether that makes a cluster degraded. The rotations of `f6c168bc` recorded no count, and an upgrade
-/// waits for a healthy cluster after each machine. So until it is finalized, the advice is only a warning.
-pub fn degrades(active_version: Option<Version>) -> bool {
-    active_version >= Some(VERSION_19)
 }

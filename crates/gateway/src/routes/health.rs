@@ -34,8 +34,7 @@ pub async fn machines(
     let survey = gateway.everywhere.survey(&client).await?;
     let ca = gateway.certificates.as_ref().map(|it| &it.ca);
     let is_led = (0..client.shard_count()).all(|shard| survey.leader(shard).is_some());
-    let active_version = survey.versions().stage().map(|it| it.active);
-    let machines = gateway.machines.survey(&survey.cluster, active_version, ca).await;
+    let machines = gateway.machines.survey(&survey.cluster, ca).await;
     Ok(Json(machines.unless_leaderless(is_led)))
 }
 

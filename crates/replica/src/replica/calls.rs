@@ -150,10 +150,10 @@ impl<A: Archive> Replica<A> {
                 leader.release_payments(cx);
                 leader.serve_or_refuse(cx, caller, request);
                 let limits = self.access.limits(cx.books, caller.session);
-                while let [Call::Request(_, Request::Submit { transfer, handling, after, .. }), ..] =
+                while let [Call::Request(_, Request::Submit { transfer, after, .. }), ..] =
                     rest.as_slice()
                     && let Needs { scope: its_scope, version: its_version, reach, .. } =
-                        Needs::to_submit(transfer, *handling, after)
+                        Needs::to_submit(transfer, after)
                     && (its_scope, its_version) == (scope, version)
                     && limits.is_none_or(|limits| reach.check(limits).is_ok())
                     && let Some(Call::Request(number, next)) = rest.next()

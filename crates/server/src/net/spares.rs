@@ -6,7 +6,6 @@
 use std::time::Instant;
 
 use mio::net::TcpStream;
-use tollgate_ledger::VERSION_19;
 use tollgate_wire::{
     frame::{Hello, Welcome},
     spare::{PATCH_BYTES_MAX, PEER_PATCH_BYTES_MAX, Patch, Purpose, SPARE_RETRY_GAP, Turn, Turns},
@@ -41,7 +40,7 @@ impl<M: Message> Network<M> {
         };
         if !main.turns.is_lossy {
             self.close_spare(now, main.spare);
-        } else if main.spare.is_none() && now >= due && self.callers.all_speak(VERSION_19) {
+        } else if main.spare.is_none() && now >= due {
             let spare = (!self.is_crowded()).then(|| self.dial_spare(now, id).ok()).flatten();
             let main = self.connection(id);
             (main.spare, main.spare_dial_at) = (spare, Some(now + SPARE_RETRY_GAP));

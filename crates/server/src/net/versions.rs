@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr, time::Instant};
 
-use tollgate_ledger::{VERSION_19, Version, Versions};
+use tollgate_ledger::{Version, Versions};
 use tollgate_wire::upgrade::GREETING_ADVICE;
 
 use super::{Hangup, Id, Message, Network, connection::Party};
@@ -30,11 +30,6 @@ impl Callers {
         })
     }
 
-    /// Whether all whom we talk to speak this version.
-    pub fn all_speak(&self, version: Version) -> bool {
-        self.welcome.oldest >= version
-    }
-
     pub fn add(&mut self, id: Id, speaks: Versions) {
         self.older.extend((speaks.newest < self.welcome.newest).then_some((id, speaks)));
     }
@@ -45,9 +40,10 @@ impl Callers {
 }
 
 impl<M: Message> Network<M> {
-    /// Keeps away from every server that could run at version 17. None of those speaks version 19.
-    pub fn shun_servers_of_version_17(&mut self) {
-        self.callers.among_servers.oldest = VERSION_19;
+    /// Keeps away from every server that could run at a version that we do not speak. None of those
+    /// speaks the version after our oldest.
+    pub fn shun_earlier_releases(&mut self) {
+        self.callers.among_servers.oldest = Versions::OURS.oldest + 1;
     }
 
     /// Turns away all who do not speak `version`, from now on.

@@ -119,13 +119,13 @@ pub(crate) struct DelayNotice {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum DelayNews {
-    /// Only `f6c168bc` sends this, and it is ignored.
+    /// Nobody sends this. It keeps the later variants in their places.
     Waiting(Amount),
     /// Its ID is unused, so it may still be sent.
     Unused,
-    /// Only `f6c168bc` sends this, and it is ignored.
+    /// Nobody sends this. It keeps the later variants in their places.
     Rejected,
-    /// Its ID is decided for good, and whatever it brings has been sent. This needs version 19.
+    /// Its ID is decided for good, and whatever it brings has been sent.
     Ended,
 }
 

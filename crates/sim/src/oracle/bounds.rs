@@ -9,7 +9,7 @@
 //! | `linearizable` | What is said of a wallet's balance and bounds was so at some time during the request |
 
 use foldhash::{HashMap, HashSet};
-use tollgate_ledger::{Bounds, Op, Reason, ShardId, Step, Term, Transfer, Version, WalletId};
+use tollgate_ledger::{Bounds, Op, Reason, ShardId, Step, Term, Transfer, WalletId};
 use tollgate_wire::{Balance, BoundsChange, Refusal, Reply, Request};
 
 use super::{Check, Oracle, Tick, ensure, holds::Timeline, truth::Truth};
@@ -87,10 +87,6 @@ impl Truth {
 }
 
 impl Oracle {
-    pub fn oldest_version(&self) -> Version {
-        (0..self.logs.len() as ShardId).map(|it| self.truth.books(it).version()).min().unwrap_or(0)
-    }
-
     pub fn bounds_version(&self, id: WalletId) -> u64 {
         self.truth.bounds_of(id).1
     }

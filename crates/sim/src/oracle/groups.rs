@@ -237,9 +237,7 @@ impl Oracle {
                     Refusal::Expired | Refusal::UndatedKey => {
                         group.iter().any(|it| books.bars(&it.id, archive))
                     }
-                    Refusal::Invalid(_) => {
-                        holder.replica.books().version() < tollgate_ledger::VERSION_19
-                    }
+                    Refusal::Invalid(_) => false,
                     _ => true,
                 };
                 ensure!(is_deserved, "group", "{group:?} was refused: {refusal}");

@@ -1,17 +1,12 @@
 //! Floors and ceilings, which change just as pending value is spent, and payments that are forced or sweep.
 
-use tollgate_ledger::{Amount, Kind, Tier, Transfer, VERSION_19, WalletId};
+use tollgate_ledger::{Amount, Kind, Tier, Transfer, WalletId};
 use tollgate_wire::{BoundsChange, Request};
 
 use super::{FUNDING_MAX, Workload, calls::Purpose};
 use crate::world::World;
 
 impl Workload {
-    /// Whether bounds are in use. They need version 19 on every shard.
-    pub(super) fn has_bounds(&self, world: &World) -> bool {
-        self.bounds && world.oracle.oldest_version() >= VERSION_19
-    }
-
     /// Changes a wallet's bounds or charges it, now and then just as it spends what `actor` pays it.
     pub(super) fn restrain(&mut self, world: &mut World, actor: WalletId, amount: u64) {
         let wallet =
@@ -50,8 +45,8 @@ impl Workload {
     }
 
     /// Now and then, forces a new payment or makes it a sweep.
-    pub(super) fn force_or_sweep(&mut self, world: &World, transfer: Transfer) -> Transfer {
-        if !self.has_bounds(world) || !self.dice.chance(0.15) {
+    pub(super) fn force_or_sweep(&mut self, transfer: Transfer) -> Transfer {
+        if !self.bounds || !self.dice.chance(0.15) {
             return transfer;
         }
         let other = if self.dice.chance(0.3) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tollgate_client::{Checkpoint, Effect, Error, ErrorKind, Outcome, Progress, router::Tag};
-use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, VERSION_19, WalletId};
+use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, WalletId};
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
 use tollgate_wire::{
     Cursor, Feed, FeedItem, Handling, PendingCut, Refusal, Reply, Request, Ticket,
@@ -175,8 +175,7 @@ impl Workload {
             }
         }
         let (call, downgrade) = (self.tags + 1, self.dice.chance(self.mix.downgrade));
-        let no_wait_for_funds =
-            call % IMPATIENT_ONE_IN == 0 && world.shape.release.newest >= VERSION_19;
+        let no_wait_for_funds = call % IMPATIENT_ONE_IN == 0;
         let handling = Handling { downgrade, wait_for_funds: !no_wait_for_funds };
         let sent = Sent {
             at_us: world.now,

@@ -1,7 +1,7 @@
 //! Holds and freezes. Several captures, voids and takeovers of one hold come close together, and many
 //! holds are so brief that their expiry joins the race.
 
-use tollgate_ledger::{Capture, Key, Kind, Tier, Transfer, VERSION_19, WalletId};
+use tollgate_ledger::{Capture, Key, Kind, Tier, Transfer, WalletId};
 use tollgate_wire::Request;
 
 use super::{Chore, Workload, calls::Purpose};
@@ -41,10 +41,8 @@ impl Workload {
             let amount = self.dice.within(1..2 * hold.amount.0 + 1);
             let (wallet, limit) = (id.wallet, self.dice.pick(&[1, 100]));
             self.authorize(world, wallet, amount, Some(id.key));
-            if world.oracle.oldest_version() >= VERSION_19 {
-                let list = Request::Holds { wallet, after: None, limit };
-                self.ask(world, shard, list, Purpose::Errand);
-            }
+            let list = Request::Holds { wallet, after: None, limit };
+            self.ask(world, shard, list, Purpose::Errand);
             return;
         }
         match self.dice.within(0..6) {

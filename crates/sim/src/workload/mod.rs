@@ -340,7 +340,7 @@ impl Workload {
         let recent = self.sent[self.sent.len().saturating_sub(RECENT)..].to_vec();
         let long_ago = self.dated && self.dice.chance(0.5);
         let recent = self.dice.pick(if long_ago { &self.sent } else { &recent });
-        if self.has_bounds(world) && self.dice.chance(0.2) {
+        if self.bounds && self.dice.chance(0.2) {
             return self.restrain(world, actor, amount);
         }
         match self.dice.weigh(&self.mix.acts) {
@@ -440,7 +440,7 @@ impl Workload {
         let id = self.new_id(world, wallet);
         let transfer = self.name_asset(world, Transfer::new(id, kind, Amount(amount)));
         let transfer = self.embellish(world, transfer);
-        self.force_or_sweep(world, transfer)
+        self.force_or_sweep(transfer)
     }
 
     fn new_id(&mut self, world: &World, wallet: WalletId) -> TransferId {

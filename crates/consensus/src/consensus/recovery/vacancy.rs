@@ -92,7 +92,7 @@ impl Consensus {
             earlier.filter(|it| it.seat == seat).unwrap_or(first);
         let passed = passed + (self.now - counted_at).min(2 * self.config.heartbeat);
         let is_overdue = passed >= limit || planted::bug("lost-as-a-cut-ends");
-        let may_ask = self.config.asks_promises && self.recovery.shipped != Shipped::Unread;
+        let may_ask = self.recovery.shipped != Shipped::Unread;
         if is_overdue && may_ask && self.has_promises_to_vacate(seat, canvass) {
             self.vacate(&[seat]);
         } else {
