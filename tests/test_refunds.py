@@ -56,7 +56,7 @@ def test_payments_of_the_first_release_are_refunded_once(tmp_path):
     assert sum(len(each["key"]) == len(new_key()) for each in paid.values()) > 4
     with Cluster(BINARY, tmp_path) as cluster:
         for is_copy, reason in [(True, None), (False, "exceeds_payment")]:
-            start(cluster, "--leave-version-17", is_copy=is_copy)
+            start(cluster, "--leave-old-version", is_copy=is_copy)
             with cluster.connect() as gateway:
                 for id, each in paid.items():
                     funds = {"key": new_key(), "to": each["to"], "amount": each["amount"]}

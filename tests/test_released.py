@@ -1,6 +1,7 @@
 """All that a released version has stored opens, whole, in this one."""
 
 import json
+import shutil
 import time
 
 import pytest
@@ -9,6 +10,7 @@ from released.cluster import LAST_RELEASE, Cluster, build, wait_until
 from released.payrolls import FUNDS
 from released.record import Record, assert_same, check
 from released.save import BACKUPS, FOLDERS, PAYROLLS, RECORD, unpack
+from released.version_19 import STORE
 from released.write import INIT, rows
 
 ADDED_COLUMNS = {
@@ -20,6 +22,7 @@ REFUSALS = {
     "d3b4137": "reads format 13",
     "288e0d4b": "reads formats 13 to 14",
     "f6c168bc": "reads formats 13 to 15",
+    "fc1cbfc0": "reads formats 13 to 16",
 }
 
 
@@ -31,7 +34,7 @@ def launch(cluster, *flags):
 
 
 def is_unfinalized(name):
-    return name.startswith(("folder-13", "folder-14"))
+    return not name.startswith("folder-16")
 
 
 def stored_bytes(folder):
@@ -53,9 +56,9 @@ def check_in_three_lives(cluster, name, record, is_copy=False):
     """The second life replaces the old snapshots, and the third follows a power cut."""
     for read in record.reads.values():
         # As docs/holds.md says, the upgrade to version 18 raises this number.
-        if is_unfinalized(name) and "freeze_version" in read:
+        if name.startswith(("folder-13", "folder-14")) and "freeze_version" in read:
             read["freeze_version"] = 1_000_000_000
-    start(cluster, *["--leave-version-17"] * is_unfinalized(name), is_copy=is_copy)
+    start(cluster, *["--leave-old-version"] * is_unfinalized(name), is_copy=is_copy)
     check(cluster, record)
     cluster.stop()
     old = {path: path.read_bytes() for path in cluster.folder.glob("**/0.0/snapshot")}
@@ -96,7 +99,7 @@ def test_a_folder_opens_in_place_with_no_word_about_its_disks(name, tmp_path):
             }
             for machine in cluster.machines:
                 refusal = cluster.refusal(1, "up", f"--machine={machine}", f"--dir={machine}")
-                assert "--leave-version-17" in refusal
+                assert "--leave-old-version" in refusal
             assert all(path.read_bytes() == data for path, data in before.items())
         check_in_three_lives(cluster, name, record)
 
@@ -105,7 +108,7 @@ def test_a_folder_opens_in_place_with_no_word_about_its_disks(name, tmp_path):
             cluster.stop()
             start(cluster)
             check(cluster, record)
-        assert json.loads(cluster.run("upgrade", "status", "--json"))["active_version"] == 18
+        assert json.loads(cluster.run("upgrade", "status", "--json"))["active_version"] == 19
         cluster.run("upgrade", "finalize")
         check(cluster, record)
         cluster.power_off()
@@ -128,12 +131,14 @@ def test_a_folder_opens_in_place_with_no_word_about_its_disks(name, tmp_path):
         assert stored_bytes(tmp_path) == before
 
 
+@pytest.mark.parametrize("finalizes", [False, True], ids=["before finalizing", "after"])
 @pytest.mark.parametrize("name", PAYROLLS)
-def test_a_saved_payroll_is_finished_and_pays_no_row_twice(name, tmp_path):
+def test_a_saved_payroll_is_finished_and_pays_no_row_twice(name, finalizes, tmp_path):
     record = unpack(name, tmp_path)
     with Cluster(BINARY, tmp_path) as cluster:
         start(cluster, is_copy=True)
-        cluster.run("upgrade", "finalize")
+        if finalizes:
+            cluster.run("upgrade", "finalize")
         with cluster.connect() as gateway:
             for payroll in record.payrolls * 2:
                 # Rows with their own keys needed no name then.
@@ -177,6 +182,25 @@ def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
         record.reads |= {ticket: {"code": "invalid_input"}, lost: {"code": "not_found"}}
         # A restored cluster has another history, and says so to those who read the old one.
         record.reads |= {it: {"code": "invalid_cursor"} for it in record.reads if "cursor=" in it}
+        check(cluster, record)
+
+
+def test_a_saved_store_is_restored_with_the_history_that_only_it_has(tmp_path):
+    record = unpack("folder-16-doubled-with-store", tmp_path)
+    for lost in set(tmp_path.iterdir()) - {tmp_path / it for it in ["store", "store.key", RECORD]}:
+        shutil.rmtree(lost) if lost.is_dir() else lost.unlink()
+    with Cluster(BINARY, tmp_path) as cluster:
+        cluster.run("store", "fetch", STORE[0], "fetched", STORE[1])
+        cluster.run(*INIT, "--restore", *STORE, "--keep-tokens")
+        for machine in cluster.machines:
+            cluster.run("restore", *STORE, f"--machine={machine}", f"--dir={machine}")
+        start(cluster)
+        cluster.run("recover", *STORE)
+        cluster.run("set", "--reset", "recovering")
+        record = Record(**json.loads((tmp_path / RECORD).read_text(), object_hook=without_old_root))
+        # A restored cluster has another history and other tickets.
+        record.reads = {path: it for path, it in record.reads.items() if "?" not in path}
+        record.streams = [stream for stream in record.streams if stream["cursor"] == "start"]
         check(cluster, record)
 
 

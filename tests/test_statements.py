@@ -115,7 +115,7 @@ def test_history_that_an_earlier_release_wrote_has_statements(name, tmp_path):
 
     paths = unpack(name, tmp_path).reads
     with Cluster(BINARY, tmp_path) as cluster:
-        start(cluster, "--leave-version-17", is_copy=True)
+        start(cluster, "--leave-old-version", is_copy=True)
         checked = 0
         for wallet in sorted({path.split("/")[3] for path in paths if "/history" in path})[:8]:
             _, *events, closing = read("statement", wallet)

@@ -233,8 +233,8 @@ def test_a_lost_machine_is_given_up_just_after_finalizing(tmp_path):
 
 @contextmanager
 def unfinalized(folder, *layout):
-    """Gives a cluster that the last release runs at version 17, as it and this program see that."""
-    with Fleet(build("288e0d4b"), folder) as first:
+    """Gives a cluster that the last release runs at version 18, as it and this program see that."""
+    with Fleet(build("f6c168bc"), folder) as first:
         first.found(*layout)
         old = first.by(build(LAST_RELEASE))
         old.restart("a", "b", "c")
@@ -242,39 +242,39 @@ def unfinalized(folder, *layout):
 
 
 @in_both_layouts
-def test_machines_that_leave_version_17_talk_only_to_each_other(layout, tmp_path):
+def test_machines_that_leave_an_old_version_talk_only_to_each_other(layout, tmp_path):
     with unfinalized(tmp_path, *layout) as (old, new):
         with paying_over_http(old):
             old.drain("a")
-            new.start("a", "--leave-version-17")
+            new.start("a", "--leave-old-version")
             wait_until(
-                "it turns others away", lambda: "19 of the protocol, not 17" in old.logs("a")
+                "it turns others away", lambda: "20 of the protocol, not 18" in old.logs("a")
             )
-            wait_until("they turn it away", lambda: "of the protocol, not 19" in old.logs("b"))
+            wait_until("they turn it away", lambda: "of the protocol, not 20" in old.logs("b"))
             old.bench(3, is_gentle=False)
-            assert old.report("upgrade", "status")["active_version"] == 17
+            assert old.report("upgrade", "status")["active_version"] == 18
 
             for name in "bc":
                 old.drain(name)
             for name in "bc":
-                new.start(name, "--leave-version-17")
+                new.start(name, "--leave-old-version")
             new.wait_until_healthy()
-            assert new.report("upgrade", "status")["active_version"] == 18
-            assert new.report("upgrade", "finalize")["active_version"] == 19
+            assert new.report("upgrade", "status")["active_version"] == 19
+            assert new.report("upgrade", "finalize")["active_version"] == 20
             new.restart("a")
         assert_whole(new)
 
 
-def test_an_empty_machine_does_not_take_its_cluster_out_of_version_17(tmp_path):
+def test_an_empty_machine_does_not_take_its_cluster_out_of_an_old_version(tmp_path):
     with unfinalized(tmp_path) as (old, new), paying_over_http(old):
         old.drain("a")
         shutil.rmtree(tmp_path / "a")
         new.start("a")
-        wait_until("it would lead", lambda: "too new for books at version 17" in old.logs("a"))
+        wait_until("it would lead", lambda: "too new for books at version 18" in old.logs("a"))
         old.bench(2, is_gentle=False)
         old.restart("a")
-        assert old.report("upgrade", "status")["active_version"] == 17
-        assert old.report("upgrade", "finalize")["active_version"] == 18
+        assert old.report("upgrade", "status")["active_version"] == 18
+        assert old.report("upgrade", "finalize")["active_version"] == 19
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ import tomllib
 # How long anything may take. Only a failing test waits this long.
 PATIENCE_S = 90
 # The one that can run beside this program.
-LAST_RELEASE = "f6c168bc"
+LAST_RELEASE = "fc1cbfc0"
 
 
 def build(commit: str) -> Path:

@@ -16,7 +16,7 @@ use tollgate_host::{
     Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, Shared, SnapshotOrder, Stop,
 };
 use tollgate_ledger::{
-    Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, VERSION_18, Version, WalletId,
+    Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, VERSION_19, Version, WalletId,
 };
 use tollgate_replica::{Boot, Replica};
 use tollgate_wire::{
@@ -837,7 +837,7 @@ fn the_answer_that_ends_a_stalled_file_check_is_not_believed_if_its_machine_is_i
 fn beside_a_small_follower(shards: &[u16]) -> (Servers, WalletId) {
     let pools = [10_000, 10_000, 320].map(|wallets| Pools { wallets, ..Pools::default() });
     let mut servers =
-        Servers::uneven(3, &pools, Limits::default().evicted_entries, Some(VERSION_18));
+        Servers::uneven(3, &pools, Limits::default().evicted_entries, Some(VERSION_19));
     let payer = servers.new_wallets(0).next().unwrap();
     for &shard in shards {
         servers.open_wallets(shard, 100);

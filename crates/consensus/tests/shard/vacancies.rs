@@ -106,15 +106,3 @@ fn a_promise_that_came_to_nothing_ends_once_all_five_have_committed() {
     shard.commit();
     assert_eq!(vacated(&shard, C), [A]);
 }
-
-#[test]
-fn no_seat_is_vacated_until_every_peer_can_promise() {
-    let mut shard = waiting_for_b();
-    for id in [A].into_iter().chain(OTHERS) {
-        shard.machines[id].config.asks_promises = false;
-        reboot(&mut shard, &[id]);
-    }
-    assert_eq!(shard.try_commit(ms(5000)), None);
-    shard.act(C, |it, _| it.consensus.begin_asking_promises());
-    shard.commit();
-}

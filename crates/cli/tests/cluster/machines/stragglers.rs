@@ -21,13 +21,13 @@ impl Site {
         self.healthy().await;
     }
 
-    /// Runs these machines at version 18, with one shard on a, b and c.
+    /// Runs these machines at version 19, with one shard on a, b and c.
     async fn before_an_upgrade(names: Shared) -> Self {
         let mut site = Self::new(names).await;
         let machines = Vec::from_iter(names.iter().map(|name| site.spec(name))).join(" ");
         let shape = "--shards 1 --replicas 3 --base-port 12401";
         site.run(&format!("init {machines} {shape} {SETTINGS}")).await.says(0, "Wrote");
-        let cluster = Cluster { first_version: Some(18), ..site.cluster() };
+        let cluster = Cluster { first_version: Some(19), ..site.cluster() };
         assert_eq!(nodes_on(&cluster, "d"), []);
         write_cluster(&site.scratch.path().join("cluster.toml"), &cluster).unwrap();
         names.iter().for_each(|name| site.up(name, "--found"));
@@ -157,12 +157,10 @@ async fn a_move_spreads_no_edit_that_a_start_would_ignore() {
 }
 
 #[tokio::test]
-async fn a_payroll_waits_for_finalizing_and_says_so() {
+async fn a_payroll_does_not_wait_for_finalizing() {
     let site = Site::before_an_upgrade(ALL).await;
     site.run("wallet open 1 2").await.says(0, "");
     site.run("issue --to 1 --amount 9 --key funds").await.says(0, "");
     fs::write(site.scratch.path().join("p.csv"), "to,amount\n2,5\n").unwrap();
-    site.run("transfer --csv p.csv --from 1 --key jan").await.says(1, "tollgate upgrade finalize");
-    site.run("upgrade finalize").await.says(0, "on every shard");
     site.run("transfer --csv p.csv --from 1 --key jan").await.says(0, "paid now: 1 row");
 }

@@ -63,7 +63,7 @@ fn it_applies_nothing_and_does_not_spin_until_there_is_room() {
         dev: true,
         root_token_hash: None,
         restored_from: None,
-        first_version: Some(tollgate_ledger::VERSION_18),
+        first_version: Some(tollgate_ledger::VERSION_19),
         doublings: 0,
         machine_versions: Default::default(),
         settings: Settings::default(),

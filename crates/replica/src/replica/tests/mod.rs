@@ -47,7 +47,7 @@ fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
 }
 
 fn run_with(seats: usize, entries: Vec<Vec<u8>>, archive: MemoryArchive) -> Replica<MemoryArchive> {
-    run_after(Replica::allow_leaving_version_17, seats, entries, archive)
+    run_after(Replica::allow_leaving_old_version, seats, entries, archive)
 }
 
 fn run_after(
@@ -137,7 +137,7 @@ fn start_from_snapshot(now: Instant, seat: u8, index: u64, key: &str) -> Replica
     let boot =
         Boot { cluster: cluster(3).into(), node, books, snapshot, recovered, entropy: [seat; 32] };
     let mut replica = Replica::new(boot, archive, now);
-    replica.allow_leaving_version_17();
+    replica.allow_leaving_old_version();
     replica
 }
 
@@ -665,7 +665,7 @@ fn a_leader_stops_at_books_of_version_17_unless_it_may_leave_that() {
     assert!(stopped.trouble().unwrap().to_string().contains("too new for books at version 17"));
 
     let lifted = run(1, vec![open("1")]);
-    assert_eq!((lifted.is_leader(), lifted.books().version()), (true, tollgate_ledger::VERSION_18));
+    assert_eq!((lifted.is_leader(), lifted.books().version()), (true, tollgate_ledger::VERSION_19));
 }
 
 /// After a restart, a new leader's books may lack the end of its log, which can have the upgrade.
@@ -673,7 +673,7 @@ fn a_leader_stops_at_books_of_version_17_unless_it_may_leave_that() {
 fn books_that_are_only_behind_the_upgrade_need_no_consent() {
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let mut recovered = Recovered::new(Disk::Founding, snapshot);
-    let data = upgrade(tollgate_ledger::Stage::at(tollgate_ledger::VERSION_18)).into();
+    let data = upgrade(tollgate_ledger::Stage::at(tollgate_ledger::VERSION_19)).into();
     let position = Position { term: 1, index: 1, nonce: 0 };
     recovered.replay(Record::Entry(Entry { position, data }));
     let (cluster, books) = (cluster(1).into(), Books::new(0, 1));

@@ -11,7 +11,7 @@ fn a_leader_stops_if_most_replicas_refuse_its_op_but_not_if_one_does() {
         for (seat, replica) in shard.replicas.iter_mut().enumerate() {
             let State { books, archive, .. } = &mut replica.state;
             let close = (1..=faulty).contains(&seat).then(|| Op::Close("1".parse().unwrap()));
-            for op in close.into_iter().chain([Op::Upgrade(Stage::at(tollgate_ledger::VERSION_18))])
+            for op in close.into_iter().chain([Op::Upgrade(Stage::at(tollgate_ledger::VERSION_19))])
             {
                 books.apply(&op, books.clock_ms(), archive).unwrap();
             }

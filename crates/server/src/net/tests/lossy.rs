@@ -1,16 +1,13 @@
 //! The spare of two servers whose path loses packets.
 
-use tollgate_ledger::{VERSION_19, Version};
-
 use super::{
     shared::{machine, seat},
     *,
 };
 
 /// Two servers, and the first one's connection to the second, which has just lost a packet.
-fn lossy_pair(version: Version) -> (Shardlet, Id) {
+fn lossy_pair() -> (Shardlet, Id) {
     let mut all = Shardlet::of_loops((0..2).map(|number| (machine(number), LoopId::ONLY)));
-    all.networks.iter_mut().for_each(|it| it.require(Instant::now(), version));
     all.reach((0, seat(0, 0)), (1, seat(0, 1)));
     let network = &mut all.networks[0];
     let id = network.way_to(network.server_of(seat(0, 1)).unwrap()).unwrap();
@@ -29,7 +26,7 @@ fn say(all: &mut Shardlet, sender: u8, text: &str) {
 
 #[test]
 fn every_message_comes_once_and_in_order_whatever_becomes_of_the_spare() {
-    let (mut all, id) = lossy_pair(VERSION_19);
+    let (mut all, id) = lossy_pair();
     let spare = |all: &Shardlet| all.networks[0].connections[&id].spare;
     let patched = |all: &Shardlet, server: usize| {
         let spares = all.networks[server].connections.values();
@@ -61,18 +58,11 @@ fn every_message_comes_once_and_in_order_whatever_becomes_of_the_spare() {
 
 #[test]
 fn the_spare_goes_when_the_losses_have() {
-    let (mut all, id) = lossy_pair(VERSION_19);
+    let (mut all, id) = lossy_pair();
     say(&mut all, 0, "first");
     all.run_until(|all| all.networks[1].clients == 1);
     let much_later = Instant::now() + Duration::from_secs(61);
     all.networks[0].connection(id).losses.note_losses(much_later, 0);
     say(&mut all, 0, "second");
     all.run_until(|all| all.networks.iter().all(|it| it.clients == 0));
-}
-
-#[test]
-fn none_is_dialled_while_the_other_may_be_too_old_for_it() {
-    let (mut all, _) = lossy_pair(VERSION_19 - 1);
-    say(&mut all, 0, "first");
-    assert_eq!(all.networks[0].clients, 0);
 }
