@@ -9,7 +9,13 @@
 mod draft;
 
 pub use self::draft::Draft;
-use crate::{Amount, Asset, Families, Kind, LEGS_MAX, Reason, Transfer, TransferId, WalletId};
+use crate::{
+    Amount, Asset, Families, Kind, LEGS_MAX, Reason, Transfer, TransferId, VERSION_20, Version,
+    WalletId,
+};
+
+/// The [margin](Plan::margin) of a debit that needs no money, however much its payer owes.
+const NO_MARGIN: i128 = i128::MIN / 2;
 
 /// Whether a wallet exists, and what it can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,25 +44,35 @@ pub struct Payer {
     pub is_frozen: bool,
     /// Its committed balance, less its holds and its floor. That is below zero while it is in debt.
     pub unheld: i128,
-    /// How much of that would take it below zero.
-    pub overdraft: Amount,
+    /// Its [lowest balance](crate::Bounds::min).
+    pub floor: i64,
 }
 
 impl Payer {
     /// A wallet that has this balance, and no restraint.
     #[inline(always)]
     pub fn plain(asset: Asset, balance: Amount) -> Self {
-        Self { asset, is_frozen: false, unheld: balance.0.into(), overdraft: Amount::ZERO }
+        Self { asset, is_frozen: false, unheld: balance.0.into(), floor: 0 }
+    }
+
+    /// How much of what is `unheld` would take it below zero.
+    #[inline(always)]
+    pub fn overdraft(self) -> i128 {
+        -i128::from(self.floor.min(0))
     }
 }
 
 /// The facts about one shard that the rules go by.
 pub trait View {
+    /// The shard's active version.
+    fn version(&self) -> Version;
     /// Whether this wallet lives on the shard. The other questions are only about wallets that do.
     fn is_local(&self, id: WalletId) -> bool;
     fn standing(&self, id: WalletId) -> Standing;
     /// A wallet that is to be debited, unless it is not open.
     fn payer(&self, id: WalletId) -> Option<Payer>;
+    /// What a leader's proposed ops will add to [`Payer::unheld`], or below zero take from it.
+    fn proposed_gain(&self, id: WalletId) -> i128;
     /// How much more a wallet can be paid, if it has a ceiling. That is below zero while it is above that.
     fn room(&self, id: WalletId) -> Option<i128>;
     /// Whether a payer may have other money than [`Payer::unheld`]. A leader's may, so it is given the
@@ -76,13 +92,25 @@ pub trait View {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Plan {
     pub asset: Asset,
-    /// What it needs of its payer's money that is in no hold. A payment [up to](Transfer::up_to) an amount
-    /// also needs the overdraft, which it leaves there.
+    /// What it takes of its payer's money that is in no hold.
     pub from_free: Amount,
+    /// How much of such money it must leave. A payment [up to](Transfer::up_to) an amount leaves the overdraft.
+    /// A forced one may leave less than nothing, as far as the shard can lend.
+    pub margin: i128,
+    /// The most that the books lend its payer for it, which counts against the supply limit.
+    pub lent: Amount,
     /// How much of such money the payer has, as [`Payer::unheld`] says.
     pub unheld: i128,
     /// What becomes of the hold that it [draws on](Transfer::drawn_hold).
     pub hold: Option<HoldChange>,
+}
+
+impl Plan {
+    /// The least [`unheld`](Self::unheld) money with which it can be carried out.
+    #[inline(always)]
+    pub fn need(&self) -> i128 {
+        i128::from(self.from_free.0) + self.margin
+    }
 }
 
 /// What a capture or a takeover leaves of its hold.
@@ -112,7 +140,7 @@ impl HoldChange {
 #[inline(always)]
 pub fn plan(view: &impl View, transfer: &Transfer) -> Result<Plan, Reason> {
     let Some(id) = transfer.payer() else { return plan_issue(view, transfer) };
-    let Some(Payer { asset, is_frozen, unheld, overdraft }) = view.payer(id) else {
+    let Some(payer @ Payer { asset, is_frozen, unheld, .. }) = view.payer(id) else {
         let is_closed = view.standing(id) == Standing::Closed;
         return Err(if is_closed { Reason::PayerClosed } else { Reason::UnknownPayer });
     };
@@ -126,22 +154,70 @@ pub fn plan(view: &impl View, transfer: &Transfer) -> Result<Plan, Reason> {
     let (from_free, hold) = match transfer.drawn_hold() {
         Some(hold) => draw_on_hold(transfer, view.left_in_hold(&hold))?,
         None if transfer.is_hold() && !view.has_room_for_hold() => return Err(Reason::HoldLimit),
-        None if transfer.up_to().is_some() && !planted::bug("up-to-borrows") => {
-            (transfer.amount.saturating_add(overdraft), None)
-        }
         None => (transfer.amount, None),
     };
     if is_beyond_ceiling(view, transfer) {
         return Err(Reason::PayeeLimit);
     }
-    if transfer.is_forced() {
-        if transfer.amount > view.issuable(asset) {
-            return Err(Reason::SupplyLimit);
-        }
-    } else if !view.awaits_funds() && !from_free.is_zero() && unheld < from_free.0.into() {
-        return Err(Reason::InsufficientFunds);
+    let (margin, lent) = if transfer.is_forced() {
+        terms_of_force(view, transfer, payer)?
+    } else if transfer.up_to().is_some() && !planted::bug("up-to-borrows") {
+        (margin_of_sweep(view, transfer, payer), Amount::ZERO)
+    } else {
+        (0, Amount::ZERO)
+    };
+    let plan = Plan { asset, from_free, margin, lent, unheld, hold };
+    if !view.awaits_funds() && !from_free.is_zero() && unheld < plan.need() {
+        return Err(reason_if_short(transfer));
     }
-    Ok(Plan { asset, from_free, unheld, hold })
+    Ok(plan)
+}
+
+/// Why a transfer is rejected if its payer has less than it [needs](Plan::need).
+pub fn reason_if_short(transfer: &Transfer) -> Reason {
+    if transfer.is_forced() { Reason::SupplyLimit } else { Reason::InsufficientFunds }
+}
+
+/// Whether a need can lie beyond 64 bits. Books before version 20 overlook that, and must go on doing so
+/// for the sake of their logs. Their leader does not.
+fn has_wide_needs(view: &impl View) -> bool {
+    view.awaits_funds() || view.version() >= VERSION_20
+}
+
+#[cold]
+fn margin_of_sweep(view: &impl View, sweep: &Transfer, payer: Payer) -> i128 {
+    let within_64_bits = payer.overdraft().min((u64::MAX - sweep.amount.0).into());
+    if has_wide_needs(view) { payer.overdraft() } else { within_64_bits }
+}
+
+/// The [margin](Plan::margin) of a forced debit, and what it is [lent](Plan::lent). Its new debt must fit
+/// under the supply limit. Redemptions make room there, so its payer's whole debt must also fit in 64 bits.
+#[cold]
+fn terms_of_force(
+    view: &impl View,
+    debit: &Transfer,
+    payer: Payer,
+) -> Result<(i128, Amount), Reason> {
+    let (issuable, floor) = (view.issuable(payer.asset), i128::from(payer.floor));
+    let by_width = if has_wide_needs(view) { -i128::from(u64::MAX) - floor } else { NO_MARGIN };
+    let by_supply = if debit.amount <= issuable {
+        NO_MARGIN
+    } else if view.version() >= VERSION_20 {
+        -i128::from(issuable.0) - floor.max(0)
+    } else {
+        return Err(Reason::SupplyLimit);
+    };
+    Ok((by_width.max(by_supply), lent_by_force(view, debit)))
+}
+
+/// The most that the books lend for a forced debit: what its payer's own money and its overdraft leave
+/// uncovered. Before version 20 its whole amount counts.
+#[cold]
+pub fn lent_by_force(view: &impl View, debit: &Transfer) -> Amount {
+    let id = debit.id.wallet;
+    let payer = view.payer(id).filter(|_| view.version() >= VERSION_20);
+    let own = payer.map(|it| it.unheld + view.proposed_gain(id) + i128::from(it.floor.max(0)));
+    debit.amount.beyond(Amount::clamped(own.unwrap_or(0)))
 }
 
 /// Plans a member of a group for its leader, who alone knows the families. A payee of the payer's family must
@@ -244,7 +320,14 @@ fn plan_issue(view: &impl View, issue: &Transfer) -> Result<Plan, Reason> {
     } else if !view.has_room_for_asset(asset) {
         Err(Reason::AssetLimit)
     } else {
-        Ok(Plan { asset, from_free: Amount::ZERO, unheld: 0, hold: None })
+        Ok(Plan {
+            asset,
+            from_free: Amount::ZERO,
+            margin: 0,
+            lent: Amount::ZERO,
+            unheld: 0,
+            hold: None,
+        })
     }
 }
 

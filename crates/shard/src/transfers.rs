@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use tollgate_ledger::{
     Amount, Op, Reason, Receipt, ShardId, Status, Tally, Term, Tier, Transfer, TransferId, WalletId,
+    rules::reason_if_short,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{Refusal, Reply, Settings, Trial};
@@ -374,12 +375,8 @@ impl Transfers {
                 self.refuse(cx, commons, submission, Refusal::FundsPending(None));
             }
             Decision::Unfunded if cx.books.is_recovering() => {
-                self.refuse(
-                    cx,
-                    commons,
-                    submission,
-                    Refusal::Recovering(Reason::InsufficientFunds),
-                );
+                let reason = reason_if_short(&submission.transfer);
+                self.refuse(cx, commons, submission, Refusal::Recovering(reason));
             }
             Decision::Unfunded if let Some(amount) = narrowed(cx, commons, &submission) => {
                 let transfer = Transfer { amount, ..submission.transfer };
@@ -390,7 +387,7 @@ impl Transfers {
                     commons.proposer.mark_payer_waiting();
                 }
                 let Submission { transfer, sender, .. } = submission;
-                let reason = Reason::InsufficientFunds;
+                let reason = reason_if_short(&transfer);
                 commons.reject(cx.now, sender.caller, &transfer, reason, sender.downgraded);
                 self.inflight.open(transfer.id, Some(sender));
             }

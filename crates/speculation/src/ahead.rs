@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Asset, Books, TransferId, WalletId,
+    Amount, Asset, Books, TransferId, Version, WalletId,
     rules::{self, Payer, Standing},
 };
 
@@ -33,6 +33,10 @@ impl Speculation {
 }
 
 impl rules::View for Ahead<'_> {
+    fn version(&self) -> Version {
+        self.books.version()
+    }
+
     #[inline(always)]
     fn is_local(&self, id: WalletId) -> bool {
         self.books.is_local(id)
@@ -54,6 +58,10 @@ impl rules::View for Ahead<'_> {
         let payer = self.speculation.with_proposed_floor(self.books, id, payer);
         let is_frozen = freezes.get(&id).map_or(payer.is_frozen, |&it| it == Freeze::Decided(true));
         Some(Payer { is_frozen, ..payer })
+    }
+
+    fn proposed_gain(&self, id: WalletId) -> i128 {
+        self.speculation.overlays.get(id).map_or(0, |it| it.ahead(0))
     }
 
     #[inline(always)]

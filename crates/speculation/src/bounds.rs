@@ -6,12 +6,12 @@
 //! **A ceiling.** The books go by the final balance at a credit's place in the log, which is predicted exactly
 //! here. Pending value takes no room from final money, so a lot that no longer fits is withdrawn.
 
-use std::time::Instant;
+use std::{collections::VecDeque, time::Instant};
 
 use foldhash::HashMap;
 use tollgate_ledger::{
     Amount, Books, Bounds, Op, TokenId, Transfer, TransferId, WalletId,
-    rules::{Payer, ReturnedLegs, View},
+    rules::{self, Payer, Plan, ReturnedLegs, View},
 };
 
 use crate::{Mode, Obstacle, Speculation, admit::Funding, assets::Issuing};
@@ -22,6 +22,8 @@ pub(crate) struct Bounding {
     proposed: HashMap<WalletId, (Bounds, Amount)>,
     /// The most credit that those changes and the proposed forced debits can add.
     pub lending: Issuing,
+    /// The part of that for each of those debits, in log order.
+    forced: VecDeque<Amount>,
     /// What holds, captures and returned legs will add to a final balance, beyond what its overlay says.
     corrections: HashMap<WalletId, i128>,
     /// The proposed transfers that have legs which come straight back.
@@ -63,9 +65,12 @@ impl Speculation {
         (id, bounds): (WalletId, Bounds),
         by: TokenId,
     ) -> bool {
-        let payer = books.payer(id).expect("it is open");
-        let lent = bounds.overdraft().beyond(payer.overdraft);
-        if lent > self.ahead(now, books).issuable(payer.asset) {
+        let ahead = self.ahead(now, books);
+        let payer = ahead.payer(id).expect("it is open");
+        // The wallet has been lent its overdraft, and whatever it owes beyond that.
+        let debt = -(payer.unheld + ahead.proposed_gain(id) + i128::from(payer.floor));
+        let lent = bounds.overdraft().beyond(Amount::clamped(payer.overdraft().max(debt)));
+        if lent > ahead.issuable(payer.asset) {
             return false;
         }
         self.bounding.lending.propose(payer.asset, lent);
@@ -82,13 +87,28 @@ impl Speculation {
         self.bounding.lending.commit(books.wallet(id).expect("it is open").asset, lent);
     }
 
+    /// Counts the new debt of a forced debit that is being proposed, before its money is taken.
+    #[cold]
+    pub(crate) fn lend_by_force(&mut self, now: Instant, books: &Books, debit: &Transfer) {
+        let lent = rules::lent_by_force(&self.ahead(now, books), debit);
+        self.bounding.lending.propose(self.asset_of(books, debit), lent);
+        self.bounding.forced.push_back(lent);
+    }
+
+    /// The oldest forced debit has committed, so the books count its debt.
+    #[cold]
+    pub(crate) fn lent_by_force(&mut self, books: &Books, debit: &Transfer) {
+        let lent = self.bounding.forced.pop_front().expect("it was proposed");
+        self.bounding.lending.commit(books.asset_of(debit), lent);
+    }
+
     /// What the books say of a payer, with the floor that it will have.
     #[inline(always)]
     pub(crate) fn with_proposed_floor(&self, books: &Books, id: WalletId, payer: Payer) -> Payer {
         let Some(bounds) = self.bounding.proposed(id) else { return payer };
         let present = books.wallet(id).map_or(0, |it| books.bounds(id, it).0.min);
         let unheld = payer.unheld + i128::from(present) - i128::from(bounds.min);
-        Payer { unheld, overdraft: bounds.overdraft(), ..payer }
+        Payer { unheld, floor: bounds.min, ..payer }
     }
 
     #[inline(always)]
@@ -157,17 +177,23 @@ impl Speculation {
         }
     }
 
-    /// A forced debit needs no money. But what it takes beyond the floor, it must not take from earlier debits.
+    /// A forced debit needs money only for what the shard cannot lend, and waits for that as any debit does.
+    /// What it takes beyond the floor, it must not take from earlier debits.
     #[cold]
     pub(crate) fn cover_by_force(
         &self,
+        now: Instant,
+        books: &Books,
         debit: &Transfer,
-        (needed, balance): (Amount, i128),
+        plan: Plan,
         mode: Mode,
     ) -> Funding {
-        let overlay = self.overlays.get(debit.id.wallet);
+        let (overlay, balance) = (self.overlays.get(debit.id.wallet), plan.unheld);
         let free = overlay.map_or(balance, |it| it.ahead(balance) - i128::from(it.reserved.0));
-        let takes_theirs = free < i128::from(needed.0) + i128::from(mode.reserved_by_line.0);
+        if free < plan.need() {
+            return self.cover(now, books, debit, plan, Mode { instant: false, ..mode });
+        }
+        let takes_theirs = free < i128::from(debit.amount.0) + i128::from(mode.reserved_by_line.0);
         let has_dependents = overlay.is_some_and(|it| it.dependent > 0);
         if mode.is_behind_refund || takes_theirs && !mode.reserved_by_line.is_zero() {
             Funding::Blocked(Obstacle::Turn)
@@ -195,6 +221,6 @@ impl Speculation {
         let hoped = lots.chain(self.unshown(id).map(|(_, it)| it)).filter(|_| !is_impatient);
         let hoped = hoped.chain([self.maybe_overdue(now, books, id)]).map(|it| i128::from(it.0));
         let ahead = overlay.map_or(payer.unheld, |it| it.ahead(payer.unheld));
-        Amount::clamped(ahead + hoped.sum::<i128>() - i128::from(payer.overdraft.0))
+        Amount::clamped(ahead + hoped.sum::<i128>() - payer.overdraft())
     }
 }

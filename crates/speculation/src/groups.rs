@@ -6,8 +6,8 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Books, Families, Op, Reason, Tally, Transfer,
-    rules::{self, Draft, Plan, View},
+    Books, Families, Op, Reason, Tally, Transfer,
+    rules::{self, Draft},
 };
 
 use crate::{
@@ -74,25 +74,16 @@ impl Speculation {
     ) -> Result<(), (usize, Hindrance)> {
         let (mut draft, mut blocked, mut holds) = (Draft::default(), None, 0);
         for (index, &Member { transfer, mode, .. }) in members.iter().enumerate() {
-            let (ahead, payer) = (self.ahead(now, books), transfer.id.wallet);
+            let ahead = self.ahead(now, books);
             let mut plan = rules::plan_member(&draft.over(&ahead), transfer, families);
             let is_new_hold = transfer.is_hold() && transfer.takeover().is_none();
             if is_new_hold && plan.is_ok() && self.is_full_of_holds(books, holds) {
                 plan = Err(Reason::HoldLimit);
             }
             holds += u64::from(transfer.is_hold());
-            // The payer's own money must cover what this member and the earlier ones need of it together.
-            let needed = plan.map_or(0, |it| i128::from(it.from_free.0)) - draft.gain(payer);
-            let own = plan.map(|plan| {
-                // What earlier members bring beyond that may be needed for the payer's debt.
-                let asked = if plan.from_free.is_zero() { 0 } else { needed.max(1) };
-                let unheld = ahead.payer(payer).map_or(0, |it| it.unheld) + (asked - needed).max(0);
-                Plan { from_free: Amount::clamped(asked), unheld, ..plan }
-            });
             plan.iter().for_each(|plan| draft.add(&ahead, transfer, plan));
             let is_short = |it| matches!(it, Some((_, Obstacle::Shortfall)));
-            let obstacle = match self.fund(now, books, transfer, own, mode) {
-                Funding::Firm(_) if needed > u64::MAX.into() => Obstacle::Shortfall,
+            let obstacle = match self.fund(now, books, transfer, plan, mode) {
                 Funding::Firm(_) => continue,
                 Funding::Rejected(reason) if blocked.is_none() || is_about_wallets(reason) => {
                     return Err((index, Hindrance::Rejected(reason)));

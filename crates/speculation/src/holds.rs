@@ -189,7 +189,7 @@ impl Speculation {
 
     /// Takes the money of a debit that is being proposed from its payer, or from the hold that it captures.
     #[inline(always)]
-    pub(crate) fn take_funds(&mut self, books: &Books, transfer: &Transfer) {
+    pub(crate) fn take_funds(&mut self, now: Instant, books: &Books, transfer: &Transfer) {
         if let Some(id) = transfer.drawn_hold() {
             let HoldChange { kept, released } =
                 HoldChange::of(transfer, self.holds.remaining(books, &id));
@@ -198,13 +198,14 @@ impl Speculation {
                 return self.bounding.correct(transfer.id.wallet, -i128::from(transfer.amount.0));
             }
         }
+        if transfer.is_forced() {
+            self.lend_by_force(now, books, transfer);
+        }
         self.overlays.debit(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {
             self.holds.authorizing += 1;
             self.bounding.correct(transfer.id.wallet, transfer.amount.0.into());
             self.propose_hold_op(transfer.id.clone(), transfer.amount, Amount::ZERO);
-        } else if transfer.is_forced() {
-            self.bounding.lending.propose(self.asset_of(books, transfer), transfer.amount);
         }
     }
 
@@ -225,7 +226,7 @@ impl Speculation {
             self.hold_op_applied(&transfer.id);
             self.holds.await_expiry(books.hold(&transfer.id).expect("it has just been granted"));
         } else if transfer.is_forced() {
-            self.bounding.lending.commit(books.asset_of(transfer), transfer.amount);
+            self.lent_by_force(books, transfer);
         }
     }
 

@@ -532,7 +532,7 @@ impl Speculation {
             self.bounding.returned.insert(transfer.id.clone(), returned);
         }
         match transfer.source() {
-            Account::Wallet(_) => self.take_funds(books, transfer),
+            Account::Wallet(_) => self.take_funds(now, books, transfer),
             Account::Supply => self.issuing.propose(transfer.asset(), transfer.amount),
         }
         let chain = if planted::bug("no-depth-within-a-shard") { Chain::default() } else { chain };

@@ -22,6 +22,7 @@ impl Books {
         for ((member, acceptance), place) in members.iter().zip(places) {
             require(member.membership() == Some(&place), "a member of another group")?;
             require(acceptance.attempt().is_none(), "an instant member of a group")?;
+            require(member.version() <= self.version(), "a transfer of a later version")?;
             self.require_unused(&member.id, archive)?;
             let plan = rules::plan(&draft.over(self), member);
             let plan = plan.map_err(|reason| self.breach(member, reason))?;

@@ -2,7 +2,7 @@
 
 use super::{Books, Breach};
 use crate::{
-    Amount, Asset, Reason, Restraint, Transfer, TransferId, Wallet, WalletId,
+    Amount, Asset, Reason, Restraint, Transfer, TransferId, Version, Wallet, WalletId,
     bounds::Bounded,
     rules::{self, Payer, Plan, Standing, View},
 };
@@ -13,6 +13,10 @@ pub(super) const OTHER_ASSET: Breach = Breach("a wallet of another asset");
 pub(super) const OVERDRAFT: Breach = Breach("an overdraft");
 
 impl View for Books {
+    fn version(&self) -> Version {
+        Books::version(self)
+    }
+
     #[inline(always)]
     fn is_local(&self, id: WalletId) -> bool {
         self.remote(id).is_none()
@@ -32,6 +36,10 @@ impl View for Books {
         let wallet = self.wallet(id).filter(|it| !it.closed)?;
         let plain = Payer::plain(wallet.asset, wallet.checked_balance());
         Some(if wallet.is_restrained() { self.restrained_payer(id, wallet) } else { plain })
+    }
+
+    fn proposed_gain(&self, _: WalletId) -> i128 {
+        0
     }
 
     #[inline(always)]
@@ -75,7 +83,7 @@ impl Books {
         let unheld = i128::from((wallet.checked_balance() - held).0)
             - i128::from(credit.0)
             - i128::from(bounds.min);
-        Payer { asset: wallet.asset, is_frozen: frozen, unheld, overdraft: bounds.overdraft() }
+        Payer { asset: wallet.asset, is_frozen: frozen, unheld, floor: bounds.min }
     }
 
     /// Why a wallet of this shard cannot be credited with this asset.
@@ -101,6 +109,7 @@ impl Books {
             PayerFrozen => Breach("a debit of a frozen wallet"),
             UnknownPayer | PayerClosed | UnknownPayee | PayeeClosed => NOT_OPEN,
             AssetMismatch => OTHER_ASSET,
+            SupplyLimit if transfer.is_forced() => Breach("a debt beyond the supply limit"),
             SupplyLimit => Breach("an issue beyond the supply limit"),
             PayeeLimit => Breach("a credit above a ceiling"),
             ExceedsHold => Breach("a capture above its hold"),

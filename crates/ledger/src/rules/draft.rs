@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::{Payer, Plan, Standing, View, returned_legs};
-use crate::{Amount, Asset, Transfer, TransferId, WalletId};
+use crate::{Amount, Asset, Transfer, TransferId, Version, WalletId};
 
 /// What some planned transfers would change, none of which has been carried out.
 #[derive(Debug, Default)]
@@ -12,19 +12,14 @@ pub struct Draft {
     gains: Changes,
     /// How much higher each final balance would be.
     rises: Changes,
-    /// The sum of the forced transfers, all of which may be credit.
-    forced: Amount,
+    /// The most that would be lent for forced transfers.
+    lent: Amount,
 }
 
 impl Draft {
     /// `view` as it would be after those transfers.
     pub fn over<'a>(&'a self, view: &'a impl View) -> impl View {
         Drafted { draft: self, view }
-    }
-
-    /// How much more money that is in no hold this wallet would have, or below zero how much less.
-    pub fn gain(&self, id: WalletId) -> i128 {
-        change_of(&self.gains, id)
     }
 
     /// Adds a transfer that has this `plan`. Money that comes straight back counts as gone, as it would be
@@ -43,9 +38,7 @@ impl Draft {
                 }
             }
         }
-        if transfer.is_forced() {
-            self.forced = self.forced.saturating_add(transfer.amount);
-        }
+        self.lent = self.lent.saturating_add(plan.lent);
         if !planted::bug("draft-forgets-debits") {
             add(&mut self.gains, payer, i128::from(released.0) - i128::from(taken.0));
         }
@@ -71,6 +64,10 @@ struct Drafted<'a, V> {
 }
 
 impl<V: View> View for Drafted<'_, V> {
+    fn version(&self) -> Version {
+        self.view.version()
+    }
+
     fn is_local(&self, id: WalletId) -> bool {
         self.view.is_local(id)
     }
@@ -81,7 +78,11 @@ impl<V: View> View for Drafted<'_, V> {
 
     fn payer(&self, id: WalletId) -> Option<Payer> {
         let payer = self.view.payer(id)?;
-        Some(Payer { unheld: payer.unheld + self.draft.gain(id), ..payer })
+        Some(Payer { unheld: payer.unheld + change_of(&self.draft.gains, id), ..payer })
+    }
+
+    fn proposed_gain(&self, id: WalletId) -> i128 {
+        self.view.proposed_gain(id)
     }
 
     fn room(&self, id: WalletId) -> Option<i128> {
@@ -98,7 +99,7 @@ impl<V: View> View for Drafted<'_, V> {
     }
 
     fn issuable(&self, asset: Asset) -> Amount {
-        self.view.issuable(asset).beyond(self.draft.forced)
+        self.view.issuable(asset).beyond(self.draft.lent)
     }
 
     fn has_room_for_asset(&self, asset: Asset) -> bool {

@@ -9,7 +9,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use tollgate_ledger::{Cap, Families, Reason, Status, Tier, Transfer, TransferId};
+use tollgate_ledger::{
+    Cap, Families, Reason, Status, Tier, Transfer, TransferId, rules::reason_if_short,
+};
 use tollgate_speculation::{self as speculation, Hindrance, Mode};
 use tollgate_wire::{Answer, Member, Refusal, Reply};
 
@@ -317,7 +319,7 @@ impl Transfers {
                 Decision::Refused(Refusal::FundsPending(None))
             }
             Decision::Unfunded => {
-                reject_unless_recovering(cx, commons, &group, (index, Reason::InsufficientFunds))
+                reject_unless_recovering(cx, commons, &group, (index, reason_if_short(member)))
             }
             Decision::Tentative(_)
             | Decision::Posted

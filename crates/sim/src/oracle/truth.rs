@@ -341,7 +341,11 @@ impl Truth {
             Reason::PayeeClosed => payee.is_some_and(|wallet| wallet.closed),
             // A leader does not count on the redemptions that it has only proposed.
             Reason::SupplyLimit => {
-                transfer.amount > books.issuable(books.asset_of(transfer)).beyond(Amount(1 << 40))
+                let room = books.issuable(books.asset_of(transfer)).beyond(Amount(1 << 40));
+                let is_funded = transfer.is_forced()
+                    && books.version() >= tollgate_ledger::VERSION_20
+                    && self.free(transfer.id.wallet) >= transfer.amount.0.into();
+                transfer.amount > room && !is_funded
             }
             Reason::AssetMismatch => {
                 transfer.legs().is_empty() && self.assets.is_mismatched(transfer)
