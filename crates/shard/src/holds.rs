@@ -2,7 +2,7 @@
 //!
 //! Authorisations and captures are transfers, and take the way of any other.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use tollgate_ledger::{Expiry, Fact, Hold, HoldState, Status, Transfer, TransferId, WalletId};
 use tollgate_wire::{Answer, Refusal, Reply};
@@ -59,15 +59,13 @@ impl HoldRequests {
         Ok(None)
     }
 
-    /// An op on a hold has just been applied. If it has ended the hold, its last event says how, or in a
-    /// takeover the one before. The archive's index would not lead to that if the hold has outlasted
-    /// the retention.
-    pub fn applied(&mut self, cx: &mut Context) {
+    /// An op that may have ended holds has just been applied. Its `events` say how. The archive's index would
+    /// not lead to those if a hold has outlasted the retention.
+    pub fn applied(&mut self, cx: &mut Context, events: RangeInclusive<u64>) {
         if self.voids.is_empty() {
             return;
         }
-        let last = cx.books.last_event();
-        for number in [last - 1, last] {
+        for number in events {
             let Some((id, reply)) = read_end(cx, number) else { continue };
             for permit in self.voids.remove(&id).into_iter().flatten() {
                 cx.answer(permit.caller, Ok(reply.clone()));

@@ -78,6 +78,8 @@ pub struct Leader {
     /// The seat whose joiner has had to copy again, because the log had left it behind.
     pub keeps_log_for: Option<Seat>,
 
+    /// The last event of the ops that have been applied.
+    last_event: u64,
     /// When the last poll was, by the monotonic clock and by the wall clock.
     polled_at: Instant,
     wall_ms: u64,
@@ -128,6 +130,7 @@ impl Leader {
             handover: Handover::new(seat, seats),
             copy_progress: None,
             keeps_log_for: None,
+            last_event: books.last_event(),
             polled_at: now,
             wall_ms,
             tick_at: now,
@@ -758,9 +761,21 @@ impl Leader {
     pub fn applied(&mut self, cx: &mut Context, op: &Op) {
         self.stirred = Some(cx.now);
         self.commons.speculation.applied(cx.books, op);
+        let last = cx.books.last_event();
+        let events = std::mem::replace(&mut self.last_event, last) + 1..=last;
         match op {
-            Op::Post(transfer, acceptance) => self.posted(cx, transfer, acceptance),
-            Op::Group(members) => self.group_posted(cx, members),
+            Op::Post(transfer, acceptance) => {
+                self.posted(cx, transfer, acceptance);
+                if draws_on_hold(transfer) {
+                    self.holds.applied(cx, events);
+                }
+            }
+            Op::Group(members) => {
+                self.group_posted(cx, members);
+                if members.iter().any(|(it, _)| draws_on_hold(it)) {
+                    self.holds.applied(cx, events);
+                }
+            }
             Op::Credit { source, receipt, .. } => {
                 self.transfers.retention().note_credited(&receipt.transfer.id);
                 self.transfers.credited(cx, &mut self.commons, *source, receipt)
@@ -773,7 +788,7 @@ impl Leader {
                 self.transfers.inflight().reverted(cx, transfer, *reason, cause.clone())
             }
             Op::Supersede(transfer) => self.transfers.inflight().superseded(cx, transfer),
-            Op::Release(..) => self.holds.applied(cx),
+            Op::Release(..) => self.holds.applied(cx, events),
             Op::Bound(wallet, _) => self.bounds.applied(cx, &self.commons.speculation, *wallet),
             Op::Freeze(wallet, _) => self.freezes.applied(cx, &self.commons.speculation, *wallet),
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
@@ -821,9 +836,6 @@ impl Leader {
     #[inline(never)]
     fn posted(&mut self, cx: &mut Context, transfer: &Transfer, acceptance: &Acceptance) {
         self.transfers.inflight().posted(cx, &mut self.commons.peers, transfer, acceptance);
-        if transfer.capture().is_some() || transfer.takeover().is_some() {
-            self.holds.applied(cx);
-        }
     }
 
     #[inline(never)]
@@ -833,6 +845,11 @@ impl Leader {
             self.transfers.member_decided(cx, &self.commons.peers, member);
         }
     }
+}
+
+#[inline(always)]
+fn draws_on_hold(transfer: &Transfer) -> bool {
+    transfer.capture().is_some() || transfer.takeover().is_some()
 }
 
 /// Read indexes, and the reads that they let through.

@@ -906,3 +906,39 @@ fn a_void_stops_the_hold_that_it_overtakes() {
         assert!(leader.transfers.contains(&"2:h".parse().unwrap()), "the key stays free");
     });
 }
+
+/// Bug 559.
+#[test]
+fn a_void_is_answered_when_an_early_member_of_a_group_ends_its_hold() {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let new = |id: &str, kind, amount| Transfer::new(id.parse().unwrap(), kind, Amount(amount));
+    let hold = new("2:cart", Kind::Hold { expires_in_ms: 9_000 }, 5);
+    for op in [
+        Op::Begin(1, [0; 32], 0),
+        Op::Upgrade(tollgate_ledger::Stage::at(tollgate_ledger::VERSION_19)),
+        Op::Open(vec![hold.id.wallet]),
+        Op::Post(new("2:cash", Kind::Issue, 9), Acceptance::Durable),
+        Op::Post(hold.clone(), Acceptance::Durable),
+    ] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let (now, mut sinks) = (Instant::now(), Sinks::default());
+    let cx = &mut sinks.at(now, &books, &archive);
+    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    let pay = |id| new(id, Kind::Payment("1".parse().unwrap()), 1);
+    let capture = tollgate_ledger::Capture { hold: hold.id.key.clone(), keep: false };
+    let members = [pay("2:order").with_capture(Some(capture)), pay("2:fee"), pay("2:tip")];
+    let members = members.map(|it| tollgate_wire::Member::new(it, Tier::Fast));
+    leader.serve(cx, caller(0), Request::Group(members.into())).unwrap();
+    let permit = leader.commons.budgets.admit(caller(1), Class::Wallets, 0).unwrap();
+    assert_eq!(leader.first_step(cx, &None, permit, Request::Void(hold.id), &mut 0), Ok(None));
+
+    for op in leader.commons.proposer.queued().to_vec() {
+        books.apply(&op, 0, &mut archive).unwrap();
+        leader.applied(&mut sinks.at(now, &books, &archive), &op);
+    }
+    let responses = sinks.at(now, &books, &archive).responses;
+    let answer = responses.iter().find(|(_, it, _)| it.request == 1).map(|(_, it, _)| &it.result);
+    let Some(Ok(Reply::Answer(answer))) = answer else { panic!("{answer:?}") };
+    assert_eq!(answer.hold.as_ref().unwrap().end, Some(tollgate_ledger::HoldEnd::Captured));
+}
