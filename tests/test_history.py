@@ -295,6 +295,26 @@ def test_an_object_that_is_missing_or_damaged_is_named(tmp_path):
         assert shop.refund(order, 90) is None
 
 
+def test_a_refund_that_waits_for_the_store_keeps_its_money(tmp_path):
+    """Bug 533."""
+    with dev_cluster(*SHAPE, f"--store=file://{tmp_path}/store") as dev:
+        shop = Shop(dev)
+        shop.open()
+        order = shop.pay(10, to=SELLER, amount=100)["id"]
+        shop.await_forgetting()
+        everything = shop.get(f"wallets/{SELLER}")["final"]
+        rows = [
+            {"key": new_key(), "from": SELLER, "refund_of": order, "amount": 100},
+            {"key": new_key(), "from": SELLER, "to": 11, "amount": everything},
+        ]
+        deadline = time.monotonic() + PATIENCE_S
+        while rows:
+            assert time.monotonic() < deadline, rows
+            results = shop.get("transfers/batch", {"transfers": rows})["results"]
+            rows = [row for row, it in zip(rows, results, strict=True) if "code" in it]
+        assert shop.get(f"wallets/{SELLER}")["final"] == everything - 100
+
+
 def test_a_store_that_hangs_delays_no_payment_and_nothing_is_forgotten_meanwhile(s3):  # noqa: F811
     with dev_cluster(*SHAPE, f"--store={s3.url}") as dev:
         shop = Shop(dev)

@@ -280,6 +280,9 @@ impl Transfers {
         if let Some(payment) = transfer.refund_of() {
             match self.refunds.check(cx, &mut commons.peers, transfer, sender.since) {
                 Err(refusal) => return Vetted::Refuse(refusal),
+                Ok(None) if cx.books.is_shelved(&payment.transfer) => {
+                    return Vetted::Wait(Delay::Store);
+                }
                 Ok(None) => {
                     return Vetted::Wait(Delay::Payment(
                         cx.books.shard_map().shard_of(payment.transfer.wallet),

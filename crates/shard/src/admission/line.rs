@@ -3,7 +3,8 @@
 //! Each reserves its whole amount, even if it looks like an overdraft: until its roll call is over,
 //! nobody here knows what other shards have acknowledged to its wallet. Reservations come out of final
 //! funds, because pending value may be withdrawn. A later transfer waits until final funds cover every
-//! reservation, and may then take only what is left. A capture reserves from its hold in the same way.
+//! reservation, and may then take only what is left. A capture reserves from its hold in the same way,
+//! and a sweep reserves everything.
 //!
 //! A transfer that is told to try again keeps its place and its reservation for a while, so that a
 //! prompt resend finds its money.

@@ -59,9 +59,16 @@ fn ends_hold(transfer: &Transfer) -> bool {
     transfer.capture().is_some_and(|it| !it.keep) || transfer.takeover().is_some()
 }
 
+/// A sweep's need is not its amount: it must leave an overdraft, which may change while it waits. So it
+/// reserves all there can be.
 fn of_balance(transfer: &Transfer) -> u128 {
-    let draws_on_balance = transfer.payer().is_some() && transfer.capture().is_none();
-    if draws_on_balance { transfer.amount.0.into() } else { 0 }
+    if transfer.payer().is_none() || transfer.capture().is_some() {
+        0
+    } else if transfer.up_to().is_some() {
+        u64::MAX.into()
+    } else {
+        transfer.amount.0.into()
+    }
 }
 
 /// No capture may pass what begins or ends its hold, so that reserves all there can be.

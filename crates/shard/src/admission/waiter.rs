@@ -43,6 +43,8 @@ pub(crate) enum Delay {
     Capped(Cap),
     /// This shard has yet to say what the payment that it refunds has paid, or that its payee exists.
     Payment(ShardId),
+    /// The payment that it refunds is being fetched from the store.
+    Store,
     /// Its group waits for another member.
     Fellow,
 }
@@ -55,7 +57,9 @@ impl Delay {
             Self::Blocked(Obstacle::Shortfall) if submission.fundings().is_empty() => {
                 Class::UnfundedPayment
             }
-            Self::Blocked(Obstacle::Shortfall) | Self::Payment(_) => Class::PaymentAfterFunding,
+            Self::Blocked(Obstacle::Shortfall) | Self::Payment(_) | Self::Store => {
+                Class::PaymentAfterFunding
+            }
             // If the captures before it have been refused for want of room, so must it be.
             Self::Blocked(Obstacle::Turn) if submission.transfer.capture().is_some() => {
                 Class::ThrottledPayment
@@ -113,10 +117,6 @@ impl Waiter {
     ) -> Option<Kept> {
         let is_shard_away = matches!(refusal, Refusal::FundsPending(Some(_)));
         let until = match delay {
-            // Its resend asks for the whole amount again, and would wait behind this place.
-            _ if self.submission.transfer.up_to() > Some(self.submission.transfer.amount) => {
-                return None;
-            }
             // If one kept place could lead to the next, a busy wallet might never pay again.
             Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) | Delay::Fellow => return None,
             // Nor would wallets that pay each other, if each kept a place for what the others hold up.
@@ -125,7 +125,7 @@ impl Waiter {
             Delay::Blocked(Obstacle::Shortfall | Obstacle::Expiry | Obstacle::HeldFunds)
             | Delay::Payment(_) => self.placed_at + wait,
             Delay::Blocked(_) if is_shard_away => self.placed_at + wait,
-            Delay::Blocked(_) => now + RETRY_AFTER + wait,
+            Delay::Blocked(_) | Delay::Store => now + RETRY_AFTER + wait,
         };
         if until <= now { None } else { self.kept(delay, until, budgets) }
     }
@@ -137,7 +137,14 @@ impl Waiter {
         let _permit = budgets
             .admit_payment(sender.caller, transfer.id.wallet, Class::KeptPlace, bytes)
             .ok()?;
-        Some(Kept { transfer: transfer.clone(), delay, placed_at: self.placed_at, until, _permit })
+        // The resend of a narrowed sweep asks for the whole amount again.
+        Some(Kept {
+            transfer: transfer.as_asked(),
+            delay,
+            placed_at: self.placed_at,
+            until,
+            _permit,
+        })
     }
 
     pub(super) fn needs_roll_call(&self) -> bool {
@@ -181,6 +188,8 @@ impl Waiter {
             Delay::Blocked(Obstacle::ReservedFunds | Obstacle::HeldFunds) => Refusal::FundsReserved,
             Delay::Blocked(Obstacle::Window) => Refusal::WindowFull,
             Delay::Capped(cap) => Refusal::Capped(cap),
+            // Its client asks again until the store answers or fails, and finds its place kept.
+            Delay::Store => Refusal::Undecided,
         };
         self.retry_at = self.retry_at.min(since + wait);
         if now < since + wait { Course::Wait } else { Course::Refuse(refusal) }

@@ -7,8 +7,8 @@
 //! A refund comes back only from a closed wallet, and that stays closed. No later refund of its payment
 //! can be paid either, so a tally never has to be undone.
 //!
-//! A payment that is behind the horizon, and its tally, come from the [shelf](crate::shelf). Its refund does
-//! not wait for those in line, where a slow store would delay the wallet's other payments. It is told to ask again.
+//! A payment that is behind the horizon, and its tally, come from the [shelf](crate::shelf). Its refund waits
+//! in line for those too, so that no later payment takes its money.
 
 mod lookups;
 
@@ -122,7 +122,9 @@ impl Refunds {
         let (question, mut recalled) = ((payment, refund.id.wallet), None);
         let paid = if cx.books.is_shelved(&payment.transfer) {
             let since = *self.first_tries.entry(refund.id.clone()).or_insert(since);
-            let (paid, tally) = self.recall(cx, peers, question, since)?;
+            let Some((paid, tally)) = self.recall(cx, peers, question, since)? else {
+                return Ok(None);
+            };
             recalled = tally.filter(|_| !planted::bug("old-refunds-are-not-recalled"));
             Some(paid)
         } else {
@@ -138,28 +140,28 @@ impl Refunds {
         Ok(paid.map(|it| it.and_then(judge)))
     }
 
-    /// What a shelved payment has paid, and its tally when that was fetched. The horizon of its own shard may be
-    /// behind, so a reply that it is unknown counts only if it was asked for after `since`.
+    /// What a shelved payment has paid, and its tally, once those have been fetched. The horizon of its own shard
+    /// may be behind, so a reply that it is unknown counts only if it was asked for after `since`.
     fn recall(
         &mut self,
         cx: &Context,
         peers: &mut Peers,
         (payment, payee): (&PartId, WalletId),
         since: Instant,
-    ) -> Result<(Paid, Option<Tally>), Refusal> {
+    ) -> Result<Option<(Paid, Option<Tally>)>, Refusal> {
         if let Some(question) = self.questions.get(&(payment.clone(), payee)) {
             let is_fresh = question.answered >= Some(since);
             let paid = question.paid.filter(|it| is_fresh || *it != Err(Reason::UnknownPayment));
             if let Some((paid, &(tally, _))) = paid.zip(self.recalled.get(&part(payment))) {
-                return Ok((paid, tally));
+                return Ok(Some((paid, tally)));
             } else if let Some(why) = &question.failure {
                 return Err(Refusal::Store(why.clone()));
             } else if cx.now < question.asked + REPEAT_AFTER {
-                return Err(Refusal::Undecided);
+                return Ok(None);
             }
         }
         self.ask(cx, peers, (payment, payee));
-        Err(Refusal::Undecided)
+        Ok(None)
     }
 
     /// The voucher of the amount by which a refund has just been [judged](Self::check).

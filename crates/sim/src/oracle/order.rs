@@ -67,10 +67,9 @@ impl Oracle {
             let is_waiting = arrival.term == term
                 && self.truth.fate(&earlier.id).is_none()
                 && !self.truth.cancels.contains(earlier);
-            // Nobody else knows what a sweep has been narrowed to.
-            let is_waiting = is_waiting && earlier.up_to().is_none();
             let is_rival = earlier.captured_hold() == hold || earlier.drawn_hold() == hold;
             if is_waiting && arrival.tick < sent && is_rival {
+                ensure!(earlier.up_to().is_none(), "P8", "{later:?} passed the sweep {earlier:?}");
                 ensure!(earlier.amount <= left, "P8", "{later:?} took the money of {earlier:?}");
                 left -= earlier.amount;
                 self.paths.hit(Path::PassedWaitingPayment);

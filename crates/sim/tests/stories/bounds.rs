@@ -113,4 +113,20 @@ stories! {
         ceiling erin 50                    => final 0, max 50
         sweep alice erin 1000 safe         => completed, paying 30
     "
+    a_later_payment_leaves_a_waiting_sweep_its_money_although_an_overdraft_covers_both: "
+        fund bob 20
+        floor bob -100                     => final 20, min -100
+        begin to sweep bob carol 60 safe; send bob carol 30 safe
+        status bob:1                       => completed, paying 20
+        status bob:2                       => completed
+    "
+    a_narrowed_sweep_keeps_its_place_for_its_resend: "
+        fund alice 100
+        fund bob 20
+        slow disks of alice by 1000ms
+        pay alice bob 80 instant           => tentative
+        sweep bob carol 500 safe           => refused, FundsPending
+        send bob carol 20 safe
+        sweep bob carol 500 safe as 1      => completed, paying 100
+    "
 }
