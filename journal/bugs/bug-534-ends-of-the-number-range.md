@@ -13,6 +13,6 @@
 - A wider overdraft counted against the limit even if the wallet already owed that much. Now only the rest does.
 - Books before version 20 decide as they did, since replicas of `fc1cbfc0` replay the same log. Their leader keeps to both sets of rules. So the panic, the partial group and the sweep are fixed at once, and the funded chargeback at version 20.
 
-**Tests.** `speculation/tests/extremes.rs` has two properties: whatever a leader proposes applies, and a breach changes nothing. The first also fails if the leader leaves its proposed debits out of the new debt.
+**Tests.** `speculation/tests/rules/extremes.rs` has two properties: whatever a leader proposes applies, and a breach changes nothing. The first also fails if the leader leaves its proposed debits out of the new debt.
 
 **Cost.** One word in the leader's memory for each forced payment in flight.

@@ -223,6 +223,16 @@ impl Books {
         by_id(&self.front.token_limits, id)?.expires_at_ms
     }
 
+    /// Whether the token with this ID can find out a wallet's balance, by reading it or by paying from it.
+    pub fn may_know_balance(&self, id: TokenId, wallet: WalletId) -> bool {
+        let Some(limits) = by_id(&self.front.token_limits, id) else { return true };
+        let covers = |ranges: &Option<Vec<WalletRange>>| {
+            ranges.as_ref().is_none_or(|it| it.iter().any(|range| range.contains(wallet)))
+        };
+        let may_read = self.grant_of(id).is_some_and(|it| it.scopes.contains(&Scope::Read));
+        covers(&limits.wallets) || may_read && covers(&limits.read_wallets)
+    }
+
     /// The names of those of these tokens that are listed.
     pub fn token_names(&self, ids: impl IntoIterator<Item = TokenId>) -> TokenNames {
         let ids = BTreeSet::from_iter(ids.into_iter().filter(|id| id.is_some()));

@@ -13,12 +13,20 @@ pub(crate) struct Ahead<'a> {
     speculation: &'a Speculation,
     books: &'a Books,
     now: Instant,
+    has_ceilings: bool,
+}
+
+impl Ahead<'_> {
+    /// The same view, in which no wallet has a ceiling.
+    pub fn without_ceilings(self) -> Self {
+        Self { has_ceilings: false, ..self }
+    }
 }
 
 impl Speculation {
     #[inline(always)]
     pub(crate) fn ahead<'a>(&'a self, now: Instant, books: &'a Books) -> Ahead<'a> {
-        Ahead { speculation: self, books, now }
+        Ahead { speculation: self, books, now, has_ceilings: true }
     }
 
     /// How a wallet will stand once everything proposed has committed.
@@ -66,7 +74,7 @@ impl rules::View for Ahead<'_> {
 
     #[inline(always)]
     fn room(&self, id: WalletId) -> Option<i128> {
-        self.speculation.room(self.books, id)
+        if self.has_ceilings { self.speculation.room(self.books, id) } else { None }
     }
 
     #[inline]

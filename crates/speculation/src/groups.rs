@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tollgate_ledger::{
     Books, Families, Op, Reason, Tally, Transfer,
-    rules::{self, Draft},
+    rules::{self, Draft, View},
 };
 
 use crate::{
@@ -45,6 +45,9 @@ impl Speculation {
     ) -> Result<(), (usize, Hindrance)> {
         self.try_group(now, books, members, families)?;
         check_windows(books, others, members)?;
+        if let Some(culprit) = self.beyond_ceiling(now, books, members, families) {
+            return Err((culprit, Hindrance::Rejected(Reason::PayeeLimit)));
+        }
         self.effects.act_for(members[0].mode.by);
         let first_op = self.effects.ops.len();
         for &Member { transfer, mode, refund } in members {
@@ -64,7 +67,7 @@ impl Speculation {
     }
 
     /// A refusal that rests only on how wallets stand comes first. Next is a shortfall, because its roll call
-    /// can run while other members wait, and may end the group.
+    /// can run while other members wait, and may end the group. No ceiling has a say yet.
     fn try_group(
         &mut self,
         now: Instant,
@@ -74,7 +77,7 @@ impl Speculation {
     ) -> Result<(), (usize, Hindrance)> {
         let (mut draft, mut blocked, mut holds) = (Draft::default(), None, 0);
         for (index, &Member { transfer, mode, .. }) in members.iter().enumerate() {
-            let ahead = self.ahead(now, books);
+            let ahead = self.ahead(now, books).without_ceilings();
             let mut plan = rules::plan_member(&draft.over(&ahead), transfer, families);
             let is_new_hold = transfer.is_hold() && transfer.takeover().is_none();
             if is_new_hold && plan.is_ok() && self.is_full_of_holds(books, holds) {
@@ -101,6 +104,39 @@ impl Speculation {
             }
         }
         blocked.map_or(Ok(()), |(index, obstacle)| Err((index, Hindrance::Blocked(obstacle))))
+    }
+
+    /// The member that is to blame, if a ceiling keeps out a group that would otherwise be paid.
+    ///
+    /// Which member passes a ceiling first tells of balances. So if the group pays a capped wallet that is beyond
+    /// its token's reach, the blame goes to the last that could be at fault, whatever the balances are.
+    fn beyond_ceiling(
+        &self,
+        now: Instant,
+        books: &Books,
+        members: &[Member],
+        families: Families,
+    ) -> Option<usize> {
+        let ahead = self.ahead(now, books);
+        let is_capped = |id| ahead.is_local(id) && ahead.room(id).is_some();
+        let mut capped = members
+            .iter()
+            .flat_map(|it| it.transfer.payees())
+            .filter(|&it| is_capped(it))
+            .peekable();
+        capped.peek()?;
+        let mut draft = Draft::default();
+        let first = members.iter().position(|Member { transfer, .. }| {
+            let plan = rules::plan_member(&draft.over(&ahead), transfer, families);
+            plan.map(|plan| draft.add(&ahead, transfer, &plan)).is_err()
+        })?;
+        if capped.all(|it| books.may_know_balance(members[0].mode.by, it)) {
+            return Some(first);
+        }
+        members.iter().rposition(|Member { transfer, .. }| {
+            let is_checked = |it| families.are_related(transfer.id.wallet, it) && is_capped(it);
+            transfer.heeds_ceiling() && transfer.payees().any(is_checked)
+        })
     }
 }
 
