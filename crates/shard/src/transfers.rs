@@ -594,8 +594,7 @@ impl Transfers {
                 true => self.review_member(cx, commons, &waiter.submission.transfer),
                 false => self.decide(cx, commons, &mut waiter.submission),
             };
-            let Commons { peers, budgets, .. } = commons;
-            let settled = self.admission.settle(now, review, peers, budgets, waiter, tried);
+            let settled = self.admission.settle(cx, review, commons, waiter, tried);
             match settled {
                 Some((member, decision)) if is_member => {
                     self.conclude_member(cx, commons, &member.transfer, decision)

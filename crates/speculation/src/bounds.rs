@@ -204,6 +204,23 @@ impl Speculation {
         }
     }
 
+    /// What has been offered to a wallet and is not shown, without what its ceiling would now keep out.
+    pub fn expected(&self, books: &Books, id: WalletId) -> Amount {
+        self.unshown.fitting(id, self.room(books, id).map(Amount::clamped))
+    }
+
+    /// How many offers have come that were not shown.
+    pub fn offers_heard(&self) -> u64 {
+        self.unshown.heard()
+    }
+
+    /// Whether any of the first so many of [those](Self::offers_heard) is for this wallet, and is not
+    /// [expected](Self::expected). It is still credited if the wallet has room by then.
+    pub fn has_unfitting_offers(&self, books: &Books, id: WalletId, heard: u64) -> bool {
+        let room = self.room(books, id).map(Amount::clamped);
+        room.is_some_and(|room| self.unshown.has_unfitting(id, room, heard))
+    }
+
     /// The most that a payment [up to](Transfer::up_to) an amount can hope to take from this wallet. That
     /// counts no overdraft, and the money which is on its way unless the payment [is impatient](Mode::is_impatient).
     #[cold]
@@ -218,7 +235,7 @@ impl Speculation {
         let overlay = self.overlays.get(id);
         let lots =
             overlay.into_iter().flat_map(|it| [it.pending, it.drawn]).map(|it| it.face_value());
-        let hoped = lots.chain(self.unshown(id).map(|(_, it)| it)).filter(|_| !is_impatient);
+        let hoped = lots.chain([self.expected(books, id)]).filter(|_| !is_impatient);
         let hoped = hoped.chain([self.maybe_overdue(now, books, id)]).map(|it| i128::from(it.0));
         let ahead = overlay.map_or(payer.unheld, |it| it.ahead(payer.unheld));
         Amount::clamped(ahead + hoped.sum::<i128>() - payer.overdraft())

@@ -52,7 +52,6 @@ pub(crate) struct Lot {
     pub depth: u8,
     pub unspent: Pending,
     payee: WalletId,
-    amount: Amount,
     /// What it counts for in the cap on incoming value.
     value: Amount,
     since: Instant,
@@ -185,7 +184,7 @@ impl Speculation {
     pub fn expect(&mut self, source: ShardId, offer: &Offer) {
         let id = LotId { source, attempt: offer.attempt };
         if !self.lots.contains_key(&id) {
-            self.unshown.insert(id, offer.posting().to.wallet(), offer.posting().amount);
+            self.unshown.insert(id, &offer.transfer);
         }
     }
 
@@ -268,7 +267,6 @@ impl Speculation {
             depth,
             unspent,
             payee,
-            amount,
             value,
             since: now,
             spenders,
@@ -377,7 +375,7 @@ impl Speculation {
 
     /// Withdraws a lot whose payment may still be credited.
     pub(crate) fn hide_lot(&mut self, books: &Books, id: LotId) {
-        self.unshown.insert(id, Some(self.lots[&id].payee), self.lots[&id].amount);
+        self.unshown.insert_hidden(id, &self.lots[&id].transfer);
         self.withdraw_lot(books, id);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tollgate_ledger::{Membership, Transfer};
+use tollgate_ledger::{Books, Membership, Transfer};
 use tollgate_speculation::{Mode, Speculation};
 
 use super::Admission;
@@ -23,11 +23,12 @@ impl Admission {
     /// The mode of a member against which so much is `reserved`.
     pub fn member_mode(
         &self,
+        books: &Books,
         speculation: &Speculation,
         member: &Transfer,
         reserved: Mode,
     ) -> Mode {
-        Mode { coming: self.mode(speculation, member).coming, ..reserved }
+        Mode { coming: self.mode(books, speculation, member).coming, ..reserved }
     }
 
     /// Takes a member out of its line, if it is waiting. It keeps its place for as long as `like` does.

@@ -27,7 +27,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Account, Amount, Posting, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Account, Amount, Books, Posting, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
 use tollgate_wire::{Refusal, Settings, Trial};
 
@@ -39,7 +39,8 @@ use self::{
 };
 use crate::{
     Caller, Context,
-    budgets::{Budgets, Permit},
+    budgets::Permit,
+    commons::Commons,
     peer::{Peers, message::FundingQuery},
     request::peers_paid,
     roll::Progress,
@@ -139,7 +140,7 @@ impl Admission {
         submission: &mut Submission,
     ) -> Result<Decision, Delay> {
         let Submission { transfer, handling, after, sender } = submission;
-        let mut mode = self.mode(speculation, transfer);
+        let mut mode = self.mode(cx.books, speculation, transfer);
         (mode.by, mode.is_impatient) = (sender.caller.token, !handling.wait_for_funds);
         let dependents = speculation.dependent_count();
         let verdict = loop {
@@ -186,11 +187,10 @@ impl Admission {
 
     /// What the transfers that wait ahead of this one mean for it.
     #[inline(always)]
-    fn mode(&self, speculation: &Speculation, transfer: &Transfer) -> Mode {
+    fn mode(&self, books: &Books, speculation: &Speculation, transfer: &Transfer) -> Mode {
         let wallet = transfer.id.wallet;
         let Some(line) = self.lines.get(&wallet) else { return Mode::default() };
-        let unshown = speculation.unshown(wallet).map(|(_, amount)| amount);
-        let coming = unshown.fold(line.fundings.coming(), Amount::saturating_add);
+        let coming = speculation.expected(books, wallet).saturating_add(line.fundings.coming());
         Mode { coming, ..line.reserved(transfer) }
     }
 
@@ -347,18 +347,22 @@ impl Admission {
     /// asks for the evidence that it lacks.
     pub fn settle(
         &mut self,
-        now: Instant,
+        cx: &Context,
         review: &mut Review,
-        peers: &Peers,
-        budgets: &mut Budgets,
+        Commons { speculation, peers, budgets, .. }: &mut Commons,
         mut waiter: Waiter,
         tried: Result<Decision, Delay>,
     ) -> Option<(Submission, Decision)> {
-        let wallet = waiter.submission.transfer.id.wallet;
+        let (now, wallet) = (cx.now, waiter.submission.transfer.id.wallet);
         let decision = match tried {
             Ok(decision) => decision,
             Err(delay) => {
-                let prospect = self.prospect(now, &waiter.submission, peers);
+                let mut prospect = self.prospect(now, &waiter.submission, peers);
+                if delay == Delay::Blocked(Obstacle::Shortfall)
+                    && waiter.awaits_unfitting_offers(cx.books, speculation, review.roll)
+                {
+                    prospect = prospect.max(Prospect::Live);
+                }
                 let has_asked = waiter.needs_roll_call();
                 let course =
                     waiter.course(now, delay, prospect, review.funds_wait, review.roll, peers);

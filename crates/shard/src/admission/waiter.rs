@@ -6,6 +6,7 @@
 //! - Its wallet's final, pending and expected money together do not cover it.
 //! - Every other shard has said, in a roll call, that it has acknowledged no more.
 //! - Each funding that it names is known to be bringing nothing more.
+//! - Each offer that came before the end of that roll call, and that the wallet's ceiling had no room for, has ended.
 //!
 //! One that does not `wait_for_funds` needs only the last, and a lack of the money that it may spend now.
 //!
@@ -14,8 +15,8 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_ledger::ShardId;
-use tollgate_speculation::{Cap, Obstacle};
+use tollgate_ledger::{Books, ShardId};
+use tollgate_speculation::{Cap, Obstacle, Speculation};
 use tollgate_wire::{RETRY_AFTER, Refusal};
 
 use super::{fundings::Prospect, line::Kept};
@@ -90,6 +91,8 @@ pub(crate) struct Waiter {
     pub(super) placed_at: Instant,
     /// The number of the roll call that it needs, once it has asked for one.
     roll_call: Option<u64>,
+    /// How many offers had been [heard](Speculation::offers_heard) when it first found that call over.
+    offers_heard: Option<u64>,
 }
 
 /// What to do about a transfer that was tried in vain.
@@ -103,7 +106,14 @@ pub(super) enum Course {
 
 impl Waiter {
     pub(super) fn new(now: Instant, submission: Submission, permit: Permit) -> Self {
-        Self { submission, _permit: permit, retry_at: now, placed_at: now, roll_call: None }
+        Self {
+            submission,
+            _permit: permit,
+            retry_at: now,
+            placed_at: now,
+            roll_call: None,
+            offers_heard: None,
+        }
     }
 
     /// What stays in the line now that it is refused after this `delay`. `wait` is `funds_wait_ms`.
@@ -149,6 +159,22 @@ impl Waiter {
 
     pub(super) fn needs_roll_call(&self) -> bool {
         self.roll_call.is_some()
+    }
+
+    /// Whether money that its wallet's ceiling now keeps out may have been acknowledged before it was sent.
+    pub(super) fn awaits_unfitting_offers(
+        &mut self,
+        books: &Books,
+        speculation: &Speculation,
+        roll: Progress,
+    ) -> bool {
+        if self.roll_call.is_some_and(|call| roll.is_over(call)) {
+            self.offers_heard.get_or_insert(speculation.offers_heard());
+        }
+        let (payer, heard) =
+            (self.submission.transfer.id.wallet, self.offers_heard.unwrap_or(u64::MAX));
+        self.submission.handling.wait_for_funds
+            && speculation.has_unfitting_offers(books, payer, heard)
     }
 
     /// Decides whether it waits on, after it has been tried in vain. `wait` is `funds_wait_ms`.

@@ -241,6 +241,7 @@ impl Transfers {
             };
             let reserved = reserved.filter(|_| !planted::bug("group-jumps-the-line"));
             let mode = self.admission.member_mode(
+                cx.books,
                 &commons.speculation,
                 transfer,
                 reserved.unwrap_or_default(),

@@ -123,10 +123,66 @@ stories! {
     a_narrowed_sweep_keeps_its_place_for_its_resend: "
         fund alice 100
         fund bob 20
-        slow disks of alice by 1000ms
+        slow disks of alice by 500ms
         pay alice bob 80 instant           => tentative
         sweep bob carol 500 safe           => refused, FundsPending
         send bob carol 20 safe
+        heal
         sweep bob carol 500 safe as 1      => completed, paying 100
     "
+    a_decline_waits_for_an_acknowledged_payment_that_may_yet_find_room: "
+        fund alice 100
+        fund bob 50
+        ceiling bob 100                    => final 50, max 100
+        slow disks of alice by 150ms
+        pay alice bob 80 instant           => tentative
+        send bob carol 120 safe
+        wait 30ms
+        ceiling bob 200                    => final 50, max 200
+        status bob:1                       => completed
+    "
+}
+
+/// Alice's instant payments of 5 to Bob overlap for about so many seconds.
+fn steady_payments(seconds: usize) -> String {
+    "send alice bob 5 instant\n".repeat(33 * seconds)
+}
+
+/// Bug 561.
+#[test]
+fn payments_that_a_ceiling_keeps_out_hold_up_no_sweep_and_no_decline() {
+    let (before, after) = (steady_payments(1), steady_payments(1));
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 9000
+        fund bob 98
+        ceiling bob 100                    => final 98, max 100
+        slow disks of alice by 100ms
+        {before}
+        send bob carol 99 safe
+        {after}
+        heard bob:1                        => rejected, insufficient_funds
+        begin to sweep bob carol 5000 safe
+        {after}
+        heard bob:2                        => completed, paying 98
+        "
+    ));
+}
+
+/// Bug 561.
+#[test]
+fn an_instant_chargeback_does_not_wait_for_credits_that_it_does_not_need() {
+    let payments = steady_payments(1);
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 9000
+        pay alice bob 900 safe             => completed
+        redeem bob 900                     => completed
+        slow disks of bob by 100ms
+        {payments}
+        begin to refund alice:1 by bob 900 instant by force
+        {payments}
+        heard bob:2                        => completed
+        "
+    ));
 }
