@@ -129,9 +129,7 @@ async fn send(
                 return None;
             }
             Step::Send => (Ok(row.submission.send(&hasty)), None),
-            Step::Try(behind) => {
-                (Ok(row.submission.on_trial(behind.as_ref()).send(&hasty)), Some(row))
-            }
+            Step::Try(trial) => (Ok(row.submission.on_trial(trial).send(&hasty)), Some(row)),
             Step::Refuse(problem) => {
                 let id = Some(Box::new(Text(row.submission.transfer.id)));
                 (Err(Problem { id, ..problem.without_effect() }), None)

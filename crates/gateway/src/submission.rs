@@ -54,9 +54,9 @@ impl Submission {
         self.after.contains(&self.transfer.id)
     }
 
-    /// A copy to send on [trial](Trial), behind an earlier transfer of its payer.
-    pub fn on_trial(&self, behind: Option<&TransferId>) -> Self {
-        let after = Trial { behind }.to_after(&self.transfer.id);
+    /// A copy to send on [trial](Trial).
+    pub fn on_trial(&self, trial: Trial) -> Self {
+        let after = trial.to_after(&self.transfer.id);
         Self { transfer: self.transfer.clone(), after, ..*self }
     }
 

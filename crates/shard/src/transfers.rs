@@ -270,7 +270,7 @@ impl Transfers {
         if let Err(refusal) = token.and_then(|()| commons.check_open()) {
             return Vetted::Refuse(refusal);
         }
-        if let Some(Trial { behind: Some(earlier) }) = submission.trial()
+        if let Some(Trial::Behind(earlier)) = submission.trial()
             && self.is_undecided(cx, earlier)
         {
             return Vetted::Refuse(Refusal::FundsPending(None));

@@ -4,10 +4,15 @@
 //! all its fundings are decided. Before that it is sent on [trial](tollgate_wire::Trial), which pays it if
 //! it has the money already. A row that is short waits here, and the payer's later rows stay behind it, so
 //! that they cannot take its money. If it is not sent after all, neither are they.
+//!
+//! Many rows are on trial at once, and any may be refused on its way, or have been decided before. So no trial
+//! relies on another: each says how much the earlier ones may need, and is paid only if it leaves that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_ledger::TransferId;
+use foldhash::HashSet;
+use tollgate_ledger::Amount;
+use tollgate_wire::Trial;
 
 use super::Answer;
 use crate::{
@@ -32,8 +37,7 @@ pub(super) struct Row {
 /// What to do with a row.
 pub(super) enum Step {
     Send,
-    /// Send it on trial, behind this row of its payer.
-    Try(Option<TransferId>),
+    Try(Trial<'static>),
     /// Answer it without sending it. The caller can send it again as it is.
     Refuse(Problem),
 }
@@ -50,8 +54,8 @@ pub(super) struct Payer {
     /// How many are on trial, and the first of those.
     trials: usize,
     first_trial: Option<usize>,
-    /// Whether its shard has called a trial invalid, as a leader of `f6c168bc` always does.
-    lacks_trials: bool,
+    /// The first row whose trial has ended with an answer that decides nothing.
+    in_doubt: Option<usize>,
     /// The answer to every row that is left, once one has been given up.
     refusal: Option<Problem>,
 }
@@ -66,10 +70,10 @@ impl Payer {
         let Err(problem) = answer else { return };
         if problem.code == Code::Unauthenticated {
             self.denial = Some(problem.clone());
-        } else if !problem.is_transient() && !problem.refuses_early_key() {
-            return;
         }
-        self.undecided.insert(index);
+        if decides_nothing(problem) {
+            self.undecided.insert(index);
+        }
     }
 
     pub fn hold(&mut self, mut row: Row) {
@@ -81,21 +85,27 @@ impl Payer {
     /// Takes the answer to a trial. Gives it back if it is the row's, and otherwise holds the row again.
     pub fn end_trial(&mut self, mut row: Row, answer: Answer) -> Option<Answer> {
         self.trials -= 1;
-        self.lacks_trials |= answer.as_ref().is_err_and(|it| it.code == Code::InvalidInput);
-        let has_failed = |it: &Problem| matches!(it.code, Code::FundsPending | Code::InvalidInput);
-        match answer {
-            Err(problem) if has_failed(&problem) && problem.effect == Some(Effect::None) => {
-                row.is_short = self.first_trial == Some(row.index);
-                self.hold(row);
-                None
-            }
-            Err(problem @ Problem { effect, .. }) if has_failed(&problem) => {
-                let unsure = pending("it may be short of what earlier rows pay; send it again");
-                self.refusal = Some(behind_undecided_row());
-                Some(Err(Problem { id: problem.id, effect, ..unsure }))
-            }
-            answer => Some(answer),
+        let Err(problem) = answer else { return Some(answer) };
+        let is_first = self.first_trial == Some(row.index);
+        // A leader of `fc1cbfc0` calls every trial but the first invalid.
+        let has_failed =
+            problem.code == Code::FundsPending || problem.code == Code::InvalidInput && !is_first;
+        if has_failed && problem.effect == Some(Effect::None) {
+            row.is_short = is_first;
+            self.hold(row);
+            return None;
         }
+        if has_failed || decides_nothing(&problem) {
+            self.in_doubt = Some(self.in_doubt.map_or(row.index, |it| it.min(row.index)));
+        }
+        if problem.code == Code::Unauthenticated {
+            self.refusal = Some(problem.clone());
+        }
+        let unsure = || pending("it may be short of what earlier rows pay; send it again");
+        Some(Err(match has_failed {
+            true => Problem { id: problem.id, effect: problem.effect, ..unsure() },
+            false => problem,
+        }))
     }
 
     /// The rows that need not wait here any longer, in order.
@@ -109,6 +119,8 @@ impl Payer {
             let is_undecided = has_earlier(&self.undecided) || row.submission.names_itself();
             let problem = if let Some(refusal) = &self.refusal {
                 refusal.clone()
+            } else if self.is_behind_doubt(&row) {
+                behind_undecided_row()
             } else if !has_time {
                 pending("the batch ran out of time while it waited for earlier rows; send it again")
             } else if !has_earlier(&self.unanswered) && !is_undecided {
@@ -135,19 +147,45 @@ impl Payer {
 
     fn may_try(&self, row: &Row) -> bool {
         let is_decided = |at| !self.unanswered.contains(&at) && !self.undecided.contains(&at);
-        !self.lacks_trials && !row.is_short && row.refunded.is_none_or(is_decided)
+        !row.is_short && !self.is_behind_doubt(row) && row.refunded.is_none_or(is_decided)
+    }
+
+    fn is_behind_doubt(&self, row: &Row) -> bool {
+        self.in_doubt.is_some_and(|at| at < row.index)
     }
 
     fn begin_trials(&mut self, steps: &mut Vec<(Row, Step)>) {
         let most = if self.first_trial.is_some() { RETRIALS_MAX } else { usize::MAX };
         self.first_trial = self.rows.keys().next().copied();
-        self.trials = self.rows.values().take(most).take_while(|row| self.may_try(row)).count();
-        let mut behind = None;
-        for (_, row) in std::iter::from_fn(|| self.rows.pop_first()).take(self.trials) {
-            let step = Step::Try(behind.replace(row.submission.transfer.id.clone()));
-            steps.push((row, step));
+        let (mut needed, mut holds, mut payments) =
+            (Amount::ZERO, HashSet::default(), HashSet::default());
+        while self.trials < most
+            && let Some((_, row)) = self.rows.pop_first()
+        {
+            // Rows also compete for what is left of a hold, or of a payment that they refund.
+            let transfer = &row.submission.transfer;
+            let refunded = transfer.refund_of().map(|it| it.transfer.clone());
+            let has_no_rival = transfer.drawn_hold().is_none_or(|it| holds.insert(it))
+                && refunded.is_none_or(|it| payments.insert(it));
+            if !has_no_rival || !self.may_try(&row) {
+                return self.hold(row);
+            }
+            let trial = if self.trials == 0 { Trial::First } else { Trial::Leaving(needed) };
+            // Nobody here knows how much a sweep needs.
+            let is_last = transfer.up_to().is_some();
+            needed = needed.saturating_add(transfer.amount);
+            self.trials += 1;
+            steps.push((row, Step::Try(trial)));
+            if is_last {
+                return;
+            }
         }
     }
+}
+
+/// Whether the same row may still be paid when it is sent again.
+fn decides_nothing(problem: &Problem) -> bool {
+    problem.is_transient() || problem.refuses_early_key() || problem.code == Code::Unauthenticated
 }
 
 fn pending(detail: &str) -> Problem {
@@ -155,5 +193,5 @@ fn pending(detail: &str) -> Problem {
 }
 
 fn behind_undecided_row() -> Problem {
-    pending("an earlier row of its payer still waits for its funding; send both again")
+    pending("an earlier row of its payer is not decided; send both again")
 }

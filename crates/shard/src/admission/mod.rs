@@ -142,6 +142,10 @@ impl Admission {
         let Submission { transfer, handling, after, sender } = submission;
         let mut mode = self.mode(cx.books, speculation, transfer);
         (mode.by, mode.is_impatient) = (sender.caller.token, !handling.wait_for_funds);
+        let trial = Trial::of(&transfer.id, after);
+        if let Some(Trial::Leaving(amount)) = trial {
+            mode.reserved_by_line = mode.reserved_by_line.saturating_add(amount);
+        }
         let dependents = speculation.dependent_count();
         let verdict = loop {
             mode.instant = sender.wait == Tier::Instant;
@@ -172,7 +176,11 @@ impl Admission {
             Verdict::Spared(reason) => Ok(Decision::Refused(Refusal::Recovering(reason))),
             Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => Err(Delay::Capped(cap)),
             Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
-            Verdict::Blocked(Obstacle::Shortfall) if Trial::of(&transfer.id, after).is_some() => {
+            Verdict::Blocked(obstacle)
+                if trial.is_some_and(|it| {
+                    obstacle == Obstacle::Shortfall || matches!(it, Trial::Leaving(_))
+                }) =>
+            {
                 Ok(Decision::Refused(Refusal::FundsPending(None)))
             }
             Verdict::Blocked(Obstacle::Shortfall)

@@ -102,4 +102,9 @@ stories! {
         pay bob carol 50 safe as 2                => completed
         pay bob carol 6 safe as 3 trial after  bob:2 => completed
     "
+    a_trial_leaves_what_earlier_rows_may_need: "
+        fund bob 10; fund carol 1
+        pay bob carol 4 safe trial leaving 7      => refused, FundsPending
+        pay bob carol 4 safe trial leaving 6      => completed
+    "
 }

@@ -109,3 +109,39 @@ async fn a_capture_keeps_its_key_while_its_hold_in_the_same_batch_is_undecided()
     assert_eq!(words, ["invalid_key", "funds_pending"]);
     assert_eq!(decide(&http, &batch(new_key().to_string())).await, ["completed", "completed"]);
 }
+
+/// Bug 532. The fee has been paid before, or stands twice. The salary's shard is down.
+#[tokio::test]
+async fn a_row_that_is_decided_lets_no_later_one_take_a_waiting_rows_money() {
+    let dev = Dev::start(2, 1).await;
+    let (http, employer, shop) = (Http::new(&dev), dev.wallet(0, 10).await, dev.wallet(1, 0).await);
+    let (bob, carol) = (dev.wallet(1, 11).await, dev.wallet(1, 11).await);
+    let mut rows = Vec::new();
+    for payer in [bob, carol] {
+        let fee = row("fee", payer, shop, 1);
+        assert_eq!(decide(&http, std::slice::from_ref(&fee)).await, ["completed"]);
+        rows.push(row(&format!("salary-{payer}"), employer, payer, 5));
+        rows.extend((payer == carol).then(|| fee.clone()));
+        rows.extend([row("rent", payer, shop, 15), fee, row("coffee", payer, shop, 7)]);
+    }
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+    let is_through = |words: &Vec<String>| words[1] != "unavailable";
+    until(async || send_batch(&http, &rows).await, is_through).await;
+    assert_eq!(dev.finals([bob, carol]).await, [10, 10]);
+}
+
+/// Bug 532. A key that is dated too far ahead stands for any refusal that decides nothing, such as an overload.
+#[tokio::test]
+async fn nor_does_a_row_that_is_refused_on_trial_lose_its_money() {
+    let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(24.0)).await;
+    let (http, bob, shop) = (Http::new(&dev), dev.wallet(0, 10).await, dev.wallet(0, 0).await);
+    let early = Builder::from_unix_timestamp_millis(1 << 47, &[0; 10]).into_uuid().to_string();
+    let rows = [early, new_key().to_string()].map(|key| {
+        let mut row = row(&key, bob, shop, 8);
+        row["after"] = json!([format!("{bob}:{key}")]);
+        row
+    });
+    let is_through = |words: &Vec<String>| words.iter().all(|word| word != "unavailable");
+    let words = until(async || send_batch(&http, &rows).await, is_through).await;
+    assert_eq!(words, ["invalid_key", "funds_pending"]);
+}
