@@ -8,8 +8,8 @@ mod groups;
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Op, Reason, Receipt, ShardId, Status, Tally, Term, Tier, Transfer, TransferId, WalletId,
-    rules::reason_if_short,
+    Amount, Op, Reason, Receipt, ShardId, Status, Tally, Term, Tier, Transfer, TransferId,
+    WalletId, rules::reason_if_short,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{Refusal, Reply, Settings, Trial};
