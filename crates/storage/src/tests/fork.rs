@@ -393,6 +393,7 @@ fn a_new_mode_is_held_against_neither_half_and_hides_no_copy() {
         shell(dir.path(), "mkdir old; cp -a 0.0/identity 0.0/snapshot old");
         whole.snapshots.save(position(5), &whole.books).unwrap();
         log.append(&[write_of(0, [standing(1)])]).unwrap();
+        store.vouch_for_all().unwrap();
         drop((whole, store, log));
         shell(dir.path(), &format!("sleep 0.05; {command}; rm -r old; chmod -R g+r ."));
 
