@@ -14,7 +14,7 @@ Evidence against a disk is any of these:
 - Its log lacks the write that its [mark](../docs/disks.md#the-mark) names.
 - Its files are not the ones that the replica wrote. The replica's identity file must have the same
   inode and change time, and the log's newest segment the same inode and birth time. `cp`, `rsync`
-  and `tar` all trip this. So do `chown -R` and `chmod -R`, unless a [mark](../docs/disks.md#the-mark) proves that the disk is current, or [the log's tripwire](storage.md#a-change-of-owner) is intact.
+  and `tar` all trip this. So do `chown -R` and `chmod -R`, unless a [mark](../docs/disks.md#the-mark) proves that the disk is current.
 - A replica that it can reach knows better: that it has started more often, or had synced a later
   commit. Leaders pass this knowledge on about five times a second, and under load replicas save it
   once a second.

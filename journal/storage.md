@@ -65,10 +65,10 @@ After a reboot, an SELinux relabel or a `chown -R` stopped every shard (bug 481)
 | Ignore change times | A copy in place of most of a shard's folders would become a silent rollback |
 | Record the owner, mode and label, and excuse a time if one has changed | Kubernetes sets the same group again, and a relabel after a copy would hide it |
 | Put the log's position in a file's name, which a copy would not remove | It needs a rename every second, and misses the last one |
-| **Reserve 41 blocks beyond the end of each segment** | Chosen. Truncating frees them, no copy has them, and nothing new is stored |
+| Reserve 41 blocks beyond the end of each segment | Released in `fc1cbfc0`, and removed. Truncating frees them, but `restic restore` truncates nothing, and XFS reserves blocks by itself ([bug 535](bugs/bug-535-restored-files-passed-as-current.md)) |
+| **Wait for an operator** | Chosen. What a file shows may accuse it, and never acquits it |
 
-While the newest segment has that *tripwire*, times are not held against the log, nor against a replica's folder whose snapshot is as new as the log records. A lost birth time is excused likewise; that case has no test.
-Without it the old rules apply, as at the first start after an upgrade, or on a file system that cannot reserve blocks. A start sets it only if the log is proven original, or is recorded as a copy: at first every start did, and a plain `cp`, a killed start and a `chown` then hid a copy (bug 513). It was tried on ext4 and tmpfs only. `dd conv=notrunc` over every file, followed by a `chown`, is no longer seen.
+While the newest segment had that *tripwire*, times were not held against the log. It had been tried on ext4 and tmpfs only, and we knew that it hid `dd conv=notrunc`. Our wrong guess was that no ordinary tool writes so.
 
 ## Snapshots
 

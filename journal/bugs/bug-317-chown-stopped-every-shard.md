@@ -7,6 +7,6 @@
 **Fix.** The mark is read first. If the files have their inodes and the log still ends with the marked frame, nothing has gone back, and the times are ignored.
 A replica gets that benefit only if the mark lists it, and if its snapshot is no older than the one that the log records. So an old copy of one replica's folder is still doubted.
 
-**Without a mark** the shard still waited, until [bug 481's fix](../storage.md#a-change-of-owner).
+**Without a mark** the shard still waits, which is [bug 481](bug-481-new-owner-after-a-reboot.md).
 
 **Tests.** `a_change_of_owner_is_not_held_against_a_disk_that_its_mark_proves_current` fails without the fix. `nor_does_it_hide_a_rollback` guards the other side.

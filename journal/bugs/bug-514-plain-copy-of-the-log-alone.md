@@ -18,6 +18,8 @@
 | Compare with the tripwire of an untouched file | A defragmenter may drop those of written files alone |
 | Write the log's position to another file with each frame | It adds a write to every commit. Without a sync, it misses a copy from the last 30 s before a power cut |
 
+[Bug 535](bug-535-restored-files-passed-as-current.md) has since removed the tripwire.
+
 **What is left** is [the same as a rollback](../no-fix.md#disks): old bytes in a segment that has frames, with the last file left alone. A copy is also missed if the file system keeps no birth times, or if both it and the crash fell within the filling of one segment.
 
-**Tests.** `a_plain_copy_of_the_log_alone_shows` and `neither_lost_blocks_nor_new_times_are_taken_for_a_copy`.
+**Tests.** `a_plain_copy_of_the_log_alone_shows` and `a_segment_with_only_a_new_time_of_writing_is_not_taken_for_a_copy`.

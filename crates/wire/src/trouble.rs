@@ -261,7 +261,7 @@ impl fmt::Display for Trouble {
             ),
             Self::DoubtedDisk { evidence, silent } => {
                 f.write_str(match evidence {
-                    DiskEvidence::Copied => "Its data folder looks like a copy, and may be old. ",
+                    DiskEvidence::Copied => "Its data folder is a copy, or has had a `chown` or `chmod`, and may be old. ",
                     DiskEvidence::Lost => "Its data folder was found empty, damaged or old. ",
                     DiskEvidence::Old => {
                         "A peer knows that it had got further than its disk shows. "
@@ -276,8 +276,8 @@ impl fmt::Display for Trouble {
             ),
             Self::DoubtedMajority => (
                 "Most of its shard's disks are empty, copied or old, so commits may have been lost. \
-                 Where `fallocate` is unsupported, a folder without a mark also counts as copied \
-                 after a `chown`, a `chmod` or a new label.",
+                 After a reboot, a folder also counts as copied if it has had a `chown`, a `chmod` or \
+                 a new label. If nothing else has happened, start every machine, and use `trust-disk`.",
                 &[],
             ),
             Self::NeverFounded { silent } => {

@@ -7,7 +7,6 @@
 mod links;
 mod memory;
 mod real;
-mod tripwire;
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
@@ -41,11 +40,6 @@ pub(crate) trait Files: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
 
     fn stamp(&self, name: &str) -> io::Result<Stamp>;
-
-    /// Whether the file has its [tripwire](File::set_tripwire), and so is no copy, whatever its times say.
-    fn has_tripwire(&self, _name: &str) -> bool {
-        false
-    }
 
     /// Whether the file is empty, and has been written to since it was created, as only a copy would do.
     fn is_empty_copy(&self, _name: &str) -> bool {
@@ -113,9 +107,6 @@ pub(crate) trait File: Send {
     fn begin_filling(&mut self) -> io::Result<()> {
         Ok(())
     }
-
-    /// Gives it something that a copy would lose, if the file system can. Growing loses it too.
-    fn set_tripwire(&mut self) {}
 }
 
 /// A file open for reading.
@@ -139,5 +130,12 @@ impl Stamp {
     /// Whether they differ at most in the times that a write, a `chown` or a `chmod` changes.
     pub fn has_inode_of(self, other: Self) -> bool {
         (self.inode, self.born_ns) == (other.inode, other.born_ns)
+    }
+
+    /// This stamp as it is held against an `earlier` one. A birth time that either lacks accuses nobody, since
+    /// some file systems lose it in a power cut.
+    pub fn beside(self, earlier: Self) -> Self {
+        let is_unknown = self.born_ns == 0 || earlier.born_ns == 0;
+        if is_unknown { Self { born_ns: earlier.born_ns, ..self } } else { self }
     }
 }

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use super::{ASIDE, File, Files, Reader, SECTOR_BYTES, Stamp, links, tripwire};
+use super::{ASIDE, File, Files, Reader, SECTOR_BYTES, Stamp, links};
 use crate::{
     Error,
     archive::{self, SEALED_TABLES},
@@ -156,10 +156,6 @@ impl Files for RealFiles {
         })
     }
 
-    fn has_tripwire(&self, name: &str) -> bool {
-        fs::metadata(self.path.join(name)).is_ok_and(|meta| tripwire::is_intact(&meta))
-    }
-
     fn is_empty_copy(&self, name: &str) -> bool {
         let Ok(meta) = fs::metadata(self.path.join(name)) else { return false };
         let born = meta.created().ok().filter(|&time| time > UNIX_EPOCH);
@@ -280,9 +276,5 @@ impl File for fs::File {
 
     fn begin_filling(&mut self) -> io::Result<()> {
         if self.metadata()?.len() == 0 { self.set_len(SECTOR_BYTES as u64) } else { Ok(()) }
-    }
-
-    fn set_tripwire(&mut self) {
-        tripwire::set(self);
     }
 }

@@ -66,7 +66,7 @@ impl Group {
     pub fn verdict(&self, identity: Stamp) -> Disk {
         match self.state.evidence {
             Evidence::Old => Disk::Old,
-            _ if identity != self.state.identity => Disk::Copied,
+            _ if identity.beside(self.state.identity) != self.state.identity => Disk::Copied,
             Evidence::Copied => Disk::Copied,
             Evidence::Founding => Disk::Founding,
             Evidence::None => Disk::Intact,

@@ -90,10 +90,11 @@ pub(crate) fn read(files: &dyn Files) -> Result<Contents> {
             return damaged(format!("{} {flaw}", segment_name(number)));
         }
         // A segment is given its full length before the next is created. One that is shorter may
-        // have lost all its frames, and with them the head that would have told its length.
+        // have lost all its frames, and with them the head that would have told its length. Or the
+        // empty last file of an older copy has been written over it.
         let before = contents.active.as_ref().map(|active| active.head.bytes);
         let is_short = (file.len() as u64) < Segment::bytes_after(files, before);
-        if contents.unused == [number] && is_short && numbers.last() != Some(&number) {
+        if contents.unused.last() == Some(&number) && is_short && numbers.last() != Some(&number) {
             return damaged(format!("{} has been cut short", segment_name(number)));
         }
     }
@@ -129,14 +130,7 @@ impl Contents {
         // A segment's change time moves with each write, and a power cut may keep either without
         // the other. So it is not compared.
         let stamp = files.stamp(&segment_name(*number))?;
-        // Some file systems lose a birth time in a power cut.
-        Ok(stamp.inode != head.own.inode
-            || !(stamp.has_inode_of(head.own) || self.has_tripwire(files)))
-    }
-
-    /// Whether the newest segment shows that no copy has been written over it.
-    pub(super) fn has_tripwire(&self, files: &dyn Files) -> bool {
-        self.active.as_ref().is_some_and(|it| files.has_tripwire(&segment_name(it.number)))
+        Ok(!stamp.beside(head.own).has_inode_of(head.own))
     }
 
     /// Whether it has changed since its last write, as by a `chown` or by a copy that keeps the times.

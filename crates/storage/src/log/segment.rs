@@ -88,7 +88,6 @@ impl Segment {
             files.rename(&spare, &name)?;
             files.sync_names()?;
         }
-        file.set_tripwire();
         files.open(&segment_name(number + 1))?;
         files.sync_names()?;
         Ok(Self { number, file, bytes, length: bytes, stamp: files.stamp(&name)? })
@@ -101,7 +100,6 @@ impl Segment {
         if needed > self.length {
             let length = needed + self.bytes / GROWTH_SHARE;
             self.file.write_at(self.length, &vec![0; (length - self.length) as usize])?;
-            self.file.set_tripwire();
             self.file.sync()?;
             self.length = length;
         }

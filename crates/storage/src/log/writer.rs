@@ -85,10 +85,6 @@ impl Writer {
         })
     }
 
-    pub fn set_tripwire(&mut self) {
-        self.active.file.set_tripwire();
-    }
-
     /// The most payload that still fits in the active segment, before the sector of zeros that ends it.
     pub fn room(&self) -> usize {
         let sectors = self.active.bytes as usize / SECTOR_BYTES;
