@@ -18,6 +18,7 @@ import httpx
 import pytest
 import trustme
 from conftest import BINARY, PATIENCE_S, ROOT, SHARDS, dev_cluster
+from released.cluster import LAST_RELEASE, build
 from released.fleet import SUBNET, Fleet
 from standardwebhooks import Webhook
 
@@ -81,11 +82,11 @@ def start(dev, tmp_path):
     """Starts a webhook. Unless it is to fail, waits until it has begun."""
     started = []
 
-    def start(*words, fails=False, **env):
+    def start(*words, fails=False, program=BINARY, **env):
         env = {"TOLLGATE_URL": dev.url, "TOLLGATE_WEBHOOK_SECRET": SECRET} | env
         log = tmp_path / f"{len(started)}.log"
         with log.open("w") as file:
-            command = [BINARY, "webhook", *map(str, words)]
+            command = [program, "webhook", *map(str, words)]
             process = subprocess.Popen(command, env=env, cwd=tmp_path, stdout=file, stderr=file)
         process.said = log.read_text
         started.append(process)
@@ -232,6 +233,93 @@ def test_it_says_why_it_cannot_reach_another_cluster_at_the_same_address(receive
         fleet.init("--shards=1", names="a")
         fleet.up("--found")
         until(lambda: re.search("no replica of the cluster answers.*certificate", webhook.said()))
+
+
+def credited(receiver):
+    """What a receiver that drops repeats has added up."""
+    once = {headers["webhook-id"]: json.loads(body) for headers, body in list(receiver.accepted)}
+    return sum(it["data"]["amount"] for it in once.values())
+
+
+@pytest.mark.parametrize("folder", ["same", "new"])
+@pytest.mark.parametrize("doubles", [False, True], ids=["", "across a doubling"])
+def test_each_payment_counts_once_after_a_restore(folder, doubles, receiver, start, tmp_path):
+    """Each amount is a power of two, and stands for one kind of event."""
+
+    def deliver(name, folder):
+        access = {
+            "TOLLGATE_URL": f"https://{SUBNET}.1:18400",
+            "TOLLGATE_CA": f"{name}/secrets/ca.pem",
+            "TOLLGATE_TOKEN": (tmp_path / name / "secrets/root.token").read_text().strip(),
+        }
+        words = "--types=any_credit", "--from-start", f"--dir={folder}"
+        return start(receiver.url, *words, **access)
+
+    def pay(fleet, *amounts):
+        for amount in amounts:
+            fleet.run(
+                "transfer",
+                "--from=2",
+                f"--to={3 + amount % 3}",
+                f"--amount={amount}",
+                f"--key={amount}",
+            )
+
+    for name in ["lost", "restored"]:
+        (tmp_path / name).mkdir()
+    with Fleet(BINARY, tmp_path / "lost") as fleet:
+        fleet.init("--shards=2", names="a")
+        fleet.up("--found")
+        fleet.wait_until_healthy()
+        fleet.run("wallet", "open", "2-5")
+        fleet.run("issue", "--to=2", "--amount=1024", "--key=funds")
+        webhook = deliver("lost", "same")
+        pay(fleet, 1, 2)
+        fleet.run("backup", "../backup")
+        if doubles:
+            fleet.run("reshard")
+        pay(fleet, 4, 8, 16)
+        until(lambda: credited(receiver) == 1024 + 31)
+        webhook.terminate()
+        webhook.wait()
+        pay(fleet, 32, 64)
+        fleet.run("export", "../export")
+    before = len(receiver.accepted)
+    with Fleet(BINARY, tmp_path / "restored") as fleet:
+        fleet.init("--restore=../backup", names="a")
+        fleet.run("restore", "../backup", "--machine=a", "--dir=a")
+        fleet.up()
+        fleet.wait_until_healthy()
+        fleet.run("recover", "../export")
+        fleet.run("set", "--reset", "recovering")
+        pay(fleet, 128)
+        deliver("restored", folder)
+        recovered = {4, 8, 16, 32, 64, 128}
+        expected = recovered if folder == "same" else recovered | {1, 2, 1024}
+        until(lambda: set(receiver.amounts()[before:]) >= expected)
+        assert set(receiver.amounts()[before:]) == expected
+        assert credited(receiver) == 1024 + 255
+
+
+def test_an_event_that_the_last_release_had_sent_keeps_its_id(receiver, start, tmp_path):
+    with Fleet(build(LAST_RELEASE), tmp_path) as fleet:
+        fleet.init("--shards=1", names="a")
+        fleet.up("--found")
+        fleet.wait_until_healthy()
+        access = {
+            "TOLLGATE_URL": f"https://{SUBNET}.1:18400",
+            "TOLLGATE_CA": "secrets/ca.pem",
+            "TOLLGATE_TOKEN": fleet.run("token", "create", "hook", "--scopes=read").strip(),
+        }
+        receiver.answer = lambda _: None
+        for program in [fleet.binary, BINARY, BINARY]:
+            attempts = len(receiver.attempts)
+            webhook = start(receiver.url, "--types=any_credit", program=program, **access)
+            fleet.run("wallet", "open", "1")
+            fleet.run("issue", "--to=1", "--amount=5", "--key=funds")
+            until(lambda attempts=attempts: len(receiver.attempts) > attempts)
+            crash(webhook)
+    assert len({id for _, id, _ in receiver.attempts}) == 1
 
 
 def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tmp_path):

@@ -69,14 +69,20 @@ impl StreamCursor {
         let empty = Self::new(cluster, cluster.founding_shards(), 0, []);
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| empty.sum(body) == **sum)?;
-        let ((first, events, guessed_at_ms), rest) = postcard::take_from_bytes(body).ok()?;
-        let (shards, halves): (u16, _) = match rest {
-            [] => (empty.shards, BTreeMap::new()),
-            rest => postcard::from_bytes(rest).ok()?,
-        };
+        let ((first, events, guessed_at_ms), doubled) = decode(body)?;
+        let (shards, halves) = doubled.unwrap_or((empty.shards, BTreeMap::new()));
         let is_possible = shards.is_multiple_of(empty.founding_shards)
             && (shards / empty.founding_shards).is_power_of_two();
         is_possible.then_some(Self { shards, first, events, halves, guessed_at_ms, ..empty })
+    }
+
+    /// The places in a cursor of any cluster, whose checksum is not verified.
+    pub fn foreign_places(text: &str) -> Option<BTreeMap<ShardId, Cursor>> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let ((first, events, _), doubled) = decode(bytes.split_last_chunk::<4>()?.0)?;
+        let halves = doubled.into_iter().flat_map(|(_, halves)| halves);
+        let places = (first..=ShardId::MAX).zip(events).chain(halves);
+        Some(places.map(|(shard, place)| (shard, cursor_at(place))).collect())
     }
 
     /// How many shards the cluster had when it was first made.
@@ -112,11 +118,10 @@ impl StreamCursor {
 
     /// The last event seen on `shard`.
     pub fn place(&self, shard: ShardId) -> Cursor {
-        let (event, term, nonce) = match shard < self.shards {
+        cursor_at(match shard < self.shards {
             true => self.events[usize::from(shard - self.first)],
             false => self.halves.get(&shard).copied().unwrap_or_default(),
-        };
-        Cursor { event, term, nonce, ..Cursor::default() }
+        })
     }
 
     /// Notes that `shard`'s events have been seen through this one.
@@ -154,6 +159,20 @@ impl StreamCursor {
     fn sum(&self, body: &[u8]) -> [u8; 4] {
         (xxh3_64_with_seed(body, self.seed) as u32).to_le_bytes()
     }
+}
+
+/// The first shard, the places from there on, and the guesses.
+type Head = (ShardId, Vec<Place>, BTreeMap<ShardId, u64>);
+/// The number of shards, and the places on later halves. A cursor has this only after a doubling.
+type Doubled = (u16, BTreeMap<ShardId, Place>);
+
+fn decode(body: &[u8]) -> Option<(Head, Option<Doubled>)> {
+    let (head, rest) = postcard::take_from_bytes(body).ok()?;
+    Some((head, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().ok()?))
+}
+
+fn cursor_at((event, term, nonce): Place) -> Cursor {
+    Cursor { event, term, nonce, ..Cursor::default() }
 }
 
 #[cfg(test)]

@@ -67,6 +67,7 @@ pub mod events {
         cursor::{START, StreamCursor},
         feed::{FeedUpdate, Feeds, Follower, Legend},
         selection::{Selection, Types},
+        time::unix_ms,
     };
 }
 

@@ -5,9 +5,11 @@
 
 #![warn(missing_docs)]
 
+mod ids;
 mod message;
 mod progress;
 mod receiver;
+mod restored;
 mod signature;
 
 use std::{
@@ -33,8 +35,9 @@ use tollgate_gateway::{
 use tollgate_ledger::{ShardId, WalletId};
 
 use crate::{
+    ids::Naming,
     message::{Composer, Message},
-    progress::Progress,
+    progress::{Found, Progress},
     receiver::Delivery,
 };
 
@@ -86,19 +89,28 @@ pub async fn run(
     }
     let fresh = Selection::new(client, wallet, shard, from_start.then_some(START));
     let mut selection = fresh.map_err(explain)?;
-    let mut progress = Progress::open(&dir, wallet, shard)
+    let mut progress = Progress::open(&dir, wallet, shard, &client.cluster())
         .with_context(|| format!("cannot use the folder {}", dir.display()))?;
-    if progress.cursor().is_some() {
-        selection = Selection::new(client, wallet, shard, progress.cursor()).map_err(explain)?;
+    let select =
+        |cursor: &str| Selection::new(client, wallet, shard, Some(cursor)).map_err(explain);
+    match progress.found() {
+        Found::Nothing => {}
+        Found::Cursor(cursor) => selection = select(cursor)?,
+        Found::LostCursor(lost) => {
+            let opened = select(START)?.open(client, &Feeds::default()).await;
+            let (mut cursor, _) = opened.map_err(explain)?;
+            restored::go_on(client, &mut cursor, lost, shard.is_some()).await?;
+            selection = select(&cursor.text())?;
+        }
     }
     let (cursor, followers) = selection.open(client, &Feeds::default()).await.map_err(explain)?;
     // Otherwise a crash before the first delivery would move the beginning.
     progress.save(cursor.text())?;
     tracing::info!("delivering events, and keeping the cursor in {}", dir.display());
 
-    let is_restored = client.cluster().restored_from.is_some();
-    let (cluster_id, is_filtered) = (client.cluster().id.clone(), selection.is_filtered(&types));
-    let composer = Composer { cluster_id, is_restored, is_filtered, wallet, types, batch };
+    let naming = Naming::new(&client.cluster(), wallet, progress.earlier_until_ms());
+    let is_filtered = selection.is_filtered(&types);
+    let composer = Composer { naming, is_filtered, wallet, types, batch };
     let (delivered, batch_limit) = (Mutex::new(cursor), AtomicUsize::new(usize::MAX));
     let webhook = Arc::new(Webhook { receiver, composer, delivered, batch_limit });
     let mut shards: JoinSet<_> =
@@ -136,7 +148,7 @@ async fn follow_moves(client: Client) -> Result<Vec<Follower>> {
                 warn_at = Instant::now() + WARNING_INTERVAL;
                 tracing::warn!(
                     "no replica of the cluster answers: {error}; if it was restored, start this \
-                     again with the new token and certificate, and a new --dir"
+                     again with the new token and certificate, and the same --dir"
                 );
             }
             Err(_) => {}

@@ -11,9 +11,10 @@ use tollgate_gateway::{
     api::{Committed, EventType, Place},
     events::{Legend, Types},
 };
-use tollgate_ledger::{Fact, Nonce, ShardId, WalletId};
+use tollgate_ledger::{Fact, WalletId};
 use tollgate_wire::{Cursor, FeedItem};
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ids::{Identity, Naming};
 
 /// The end of the year 9999, after which RFC 3339 has no dates.
 const TIME_MAX_MS: u64 = 253_402_300_799_999;
@@ -51,19 +52,15 @@ struct BatchItem<'a> {
 }
 
 struct Selected {
-    /// Where it happened.
-    shard: ShardId,
     data: Committed,
     at_ms: u64,
-    /// What tells it from another event with its number, after its shard has lost commits.
-    mark: (u64, Nonce),
+    identity: Identity,
     through: Cursor,
 }
 
 /// What decides the messages, besides the events.
 pub struct Composer {
-    pub cluster_id: String,
-    pub is_restored: bool,
+    pub naming: Naming,
     pub is_filtered: bool,
     pub wallet: Option<WalletId>,
     pub types: Types,
@@ -81,15 +78,10 @@ impl Composer {
         let select = |item| {
             let FeedItem::Event(number, event) = item else { return None };
             cursor.pass(number, &event);
-            // A leader knows no terms for a backup's events, so a cursor's depends on where its page began.
-            let mark = if self.is_restored {
-                (event.at_ms, hash_of(&event.fact))
-            } else {
-                (cursor.term, cursor.nonce)
-            };
             let place = legend.place(number, &event);
-            let (shard, data) = (place.shard, self.select(place, event.fact)?);
-            Some(Selected { shard, data, at_ms: event.at_ms, mark, through: cursor })
+            let identity = self.naming.identify(place.shard, cursor, &event);
+            let data = self.select(place, event.fact)?;
+            Some(Selected { data, at_ms: event.at_ms, identity, through: cursor })
         };
         let size = self.batch.map_or(1, |size| size.get().into());
         self.cut(page.into_iter().filter_map(select), size)
@@ -133,57 +125,29 @@ impl Composer {
         Message { id, body: body.expect("the API's types are JSON").into(), through, events }
     }
 
-    /// Receivers drop a message whose ID they have seen, so a number alone will not do. Other
-    /// clusters have the same numbers, a shard that has lost commits gives them again, a batch may be
-    /// cut differently after a restart, and payer and payee see one event under two names.
     fn id(&self, events: &[Selected]) -> String {
-        let mut bytes = self.cluster_id.clone().into_bytes();
-        bytes.extend(self.wallet.map_or(0, WalletId::get).to_le_bytes());
-        for Selected { through, mark, .. } in events {
-            bytes.extend(through.event.to_le_bytes());
-            bytes.extend(mark.0.to_le_bytes());
-            bytes.extend(mark.1.to_le_bytes());
-        }
-        let Selected { shard, through, .. } = events.last().expect("no chunk is empty");
-        format!("msg_{shard}_{}_{:016x}", through.event, xxh3_64(&bytes))
+        self.naming.id(events.iter().map(|it| &it.identity))
     }
-}
-
-/// A hash of what an event is about.
-fn hash_of(fact: &Fact) -> Nonce {
-    let subject = match fact {
-        Fact::Term(term, nonce, _) => format!("{term} {nonce}"),
-        Fact::Kept(id, _) => id.to_string(),
-        Fact::Run(fact) => fact.run.to_string(),
-        Fact::Opened(wallets, _) => format!("{wallets:?}"),
-        Fact::Closed(wallet) => wallet.to_string(),
-        Fact::Bounded(wallet, bounds, _) => {
-            format!("{wallet} {} {:?}", bounds.min, bounds.max.map(|it| it.0))
-        }
-        Fact::Freeze(wallet, frozen, _) => format!("{wallet} {frozen}"),
-        Fact::Transfer { transfer, .. } => format!("{} {}", transfer.id, transfer.amount),
-    };
-    xxh3_64(subject.as_bytes()) as Nonce
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn naming() -> Naming {
+        let machine = "{ name = 'a', host = 'a', zone = 'a', gateway_port = 1 }";
+        let shard = "{ seats = [{ machine = 'a', port = 2 }] }";
+        let file = format!("id = 'ours'\nrevision = 1\nmachines = [{machine}]\nshards = [{shard}]");
+        Naming::new(&file.parse().unwrap(), None, None)
+    }
+
     /// Bug 363. A page that begins after a backup's `term` event has a cursor without that term.
     #[test]
     fn an_event_keeps_its_id_however_pages_and_batches_are_cut() {
         let facts = [Fact::Term(3, 7, Vec::new()), Fact::Freeze("1".parse().unwrap(), true, 0)];
         let last_message = |after: u64, batch| {
-            let (cluster_id, types) = ("ours".into(), Types::parse(None).unwrap());
-            let composer = Composer {
-                cluster_id,
-                is_restored: true,
-                is_filtered: false,
-                wallet: None,
-                types,
-                batch,
-            };
+            let (naming, types) = (naming(), Types::parse(None).unwrap());
+            let composer = Composer { naming, is_filtered: false, wallet: None, types, batch };
             let event = |fact| tollgate_ledger::Event { at_ms: 1, by: Default::default(), fact };
             let all =
                 (1..).zip(facts.clone()).map(|(number, it)| FeedItem::Event(number, event(it)));
@@ -201,15 +165,8 @@ mod tests {
     #[test]
     fn a_message_says_whether_its_webhook_leaves_events_out() {
         for (is_filtered, batch) in [(true, None), (true, NonZeroU16::new(2)), (false, None)] {
-            let (cluster_id, types) = ("ours".into(), Types::parse(None).unwrap());
-            let composer = Composer {
-                cluster_id,
-                is_restored: false,
-                is_filtered,
-                wallet: None,
-                types,
-                batch,
-            };
+            let (naming, types) = (naming(), Types::parse(None).unwrap());
+            let composer = Composer { naming, is_filtered, wallet: None, types, batch };
             let fact = Fact::Freeze("1".parse().unwrap(), true, 0);
             let page = vec![FeedItem::Event(
                 1,

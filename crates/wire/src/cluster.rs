@@ -33,6 +33,9 @@ use crate::Settings;
 /// A replica's place within its shard, from zero. Seat 0 leads whenever it can, unless it is away from home.
 pub type Seat = u8;
 
+/// So much of an ID is random, and names its ledger.
+const LEDGER_CHARS: usize = 12;
+
 /// Names a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Node {
@@ -213,6 +216,19 @@ impl Cluster {
     /// The stage to which each shard's first leader takes its books.
     pub fn first_stage(&self) -> Stage {
         self.first_version.map(Stage::at).unwrap_or_default()
+    }
+
+    /// The end of a cluster's ID, which every cluster that is [restored](Self::descend_from) from it shares.
+    pub fn ledger_of(id: &str) -> String {
+        let end =
+            String::from_iter(id.chars().skip(id.chars().count().saturating_sub(LEDGER_CHARS)));
+        format!("{end:0>LEDGER_CHARS$}")
+    }
+
+    /// Makes the ID of this new cluster say that it goes on with the ledger of the cluster `ancestor`.
+    pub fn descend_from(&mut self, ancestor: &str) {
+        let own = self.id.len() - Self::ledger_of(&self.id).len();
+        self.id.replace_range(own.., &Self::ledger_of(ancestor));
     }
 
     /// Whether it began with a backup, and no program from before version 18 has been part of it.

@@ -129,6 +129,7 @@ pub fn run(args: Args) -> Result<Exit> {
         placement::place(&machines, &settings.homes, shards, args.replicas, args.base_port)?;
     let mut cluster = birth::cluster(machines, shards, settings);
     cluster.first_version = backup.as_ref().map(Backup::first_version).or(cluster.first_version);
+    backup.iter().for_each(|backup| cluster.descend_from(&backup.manifest().cluster));
     cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;
     placement::check_founding(&cluster)?;

@@ -166,10 +166,12 @@ fn dev_cluster(backup: &Backup, replicas: u8, machines: Option<u16>) -> Result<C
     let shards =
         placement::place(&machines, &settings.homes, backup.shard_count(), replicas, 7401)?;
     let (restored_from, first_version) = (Some(backup.origin(false)), Some(backup.first_version()));
-    Ok(Cluster {
+    let mut cluster = Cluster {
         dev: true,
         restored_from,
         first_version,
         ..birth::cluster(machines, shards, settings)
-    })
+    };
+    cluster.descend_from(&backup.manifest().cluster);
+    Ok(cluster)
 }
