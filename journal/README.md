@@ -65,6 +65,7 @@ in the repository.
 | [dashboard](dashboard.md) | The gateway writes the advice for the page and for `status`, and replicas remember where their latest reverts are |
 | [end-of-version-17](end-of-version-17.md) | Old books are lifted to version 18 by their first leader, so only the books keep the old rules |
 | [version-18](version-18.md) | What version 18 changed |
+| [version-19](version-19.md) | What version 19 changed |
 | [rolling-upgrades](rolling-upgrades.md) | The books hold one version, which every seat accepts before any shard uses it. A made-up successor tests that |
 | [stored-formats](stored-formats.md) | Stored forms have types of their own, old snapshots are converted as they are read, and what cannot be decoded is kept |
 | [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |
