@@ -208,7 +208,7 @@ impl Step {
 
 impl Event {
     /// Under what an archive must be able to find this event. No two events share a mark and ID,
-    /// but for [`Mark::Kept`].
+    /// but for [`Mark::Kept`] and the rows of runs, of which the latest counts.
     pub fn mark(&self) -> Option<(Mark, &TransferId)> {
         if let Fact::Kept(id, is_odd) = &self.fact {
             return Some((Mark::Kept(*is_odd), id));

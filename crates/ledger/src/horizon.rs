@@ -7,7 +7,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Books, Shelf, TransferId, VERSION_18, kept::Unnamed, period::CLOCK_SKEW_MS};
+use crate::{
+    Books, Mark, Shelf, TransferId, VERSION_18, kept::Unnamed, period::CLOCK_SKEW_MS,
+    run::is_lasting,
+};
 
 /// Events are forgotten a stretch at a time, and a retention has about this many stretches.
 const MILESTONES_MAX: usize = 128;
@@ -144,7 +147,8 @@ impl Horizon {
         self.youngest_ms
     }
 
-    /// The books never ask an archive for an ID dated before this, so its index may drop them.
+    /// The books never ask an archive for an ID dated before this, so its index may drop them. The
+    /// exception is a UUIDv7 of the date 0, by which the row of a run is found until its event is forgotten.
     pub fn unindexed_before_ms(&self) -> u64 {
         // No undated key is decided after the first milestone, so they all go with the first stretch.
         if self.forgotten > 0 { self.at_ms } else { 0 }
@@ -161,9 +165,11 @@ impl Horizon {
         self.at_ms > 0 && (id.key.date_ms() < self.at_ms || self.outliers.contains(id))
     }
 
-    /// Whether the books may rely on the event with this number, found under `id`.
-    pub(crate) fn keeps(&self, id: &TransferId, number: u64) -> bool {
-        number > self.forgotten && id.key.date_ms() >= self.unindexed_before_ms()
+    /// Whether the books may rely on the event with this number, found under `mark` and `id`.
+    #[inline]
+    pub(crate) fn keeps(&self, mark: Mark, id: &TransferId, number: u64) -> bool {
+        number > self.forgotten
+            && (id.key.date_ms() >= self.unindexed_before_ms() || is_lasting(mark, id))
     }
 
     /// Version 18 begins. Until now, milestones had the leader's time, so their events may be a little later.

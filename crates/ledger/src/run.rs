@@ -5,11 +5,11 @@
 //! revision before. Those are first stored as the *pages* of a draft, and take effect together with the
 //! revision that names that draft. So of two writers who start from one revision, only one succeeds.
 //!
-//! The index also leads from a payee, an amount and a reference to the first two of the owner's runs that
-//! had them, which is enough to tell any run whether another has. It leads to two more for each payer, for
-//! a token that may not read the first two.
+//! The index also leads from a row to [other runs that have had its like](likeness).
 //!
 //! With a retention, a run's name is a dated key, and the run is forgotten when that expires, as a transfer is.
+
+mod likeness;
 
 use std::fmt;
 
@@ -18,6 +18,7 @@ use serde::Serialize;
 use uuid::Builder;
 use xxhash_rust::xxh3::xxh3_128;
 
+pub(crate) use self::likeness::is_lasting;
 use crate::{
     Archive, Books, Breach, Fact, Key, Kind, Mark, ShardId, ShardMap, Transfer, TransferId,
     VERSION_19, WalletId, with_encoding,
@@ -25,9 +26,6 @@ use crate::{
 
 /// The most rows in a page.
 pub const RUN_PAGE_ROWS: usize = 64;
-
-/// The shortest [step](Books::likeness_step_ms).
-const STEP_MS_MIN: u64 = 1 << 10;
 
 /// A run's name, which is unique among its owner's runs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -108,28 +106,15 @@ impl RunId {
 
     /// What the index finds one of its records by. That expires together with the run's name.
     pub fn index_id(&self, slot: RunSlot) -> TransferId {
-        self.hashed(self.name.date_ms(), &(&self.name, slot))
-    }
-
-    /// What the index finds a payment like this by: in the first and in the second of the owner's runs to have
-    /// one, and then in the next two that have it from the same payer.
-    fn index_ids_of_like(
-        &self,
-        payment: &Transfer,
-        date_ms: u64,
-    ) -> impl Iterator<Item = TransferId> {
-        let like = (payment.payee(), payment.amount, payment.reference().map(|it| it.as_str()));
-        let tags = ["", "/"].into_iter();
-        let of_any = tags.clone().map(move |tag| self.hashed(date_ms, &(tag, like)));
-        of_any.chain(tags.map(move |tag| self.hashed(date_ms, &(tag, like, payment.id.wallet))))
+        self.hashed(Some(self.name.date_ms()).filter(|&it| it > 0), &(&self.name, slot))
     }
 
     /// These IDs are stored, so this function never changes.
-    fn hashed(&self, date_ms: u64, what: &impl Serialize) -> TransferId {
+    fn hashed(&self, date_ms: Option<u64>, what: &impl Serialize) -> TransferId {
         let hash = with_encoding(what, xxh3_128).to_le_bytes();
         let uuid = match date_ms {
-            0 => Builder::from_custom_bytes(hash),
-            _ => {
+            None => Builder::from_custom_bytes(hash),
+            Some(date_ms) => {
                 Builder::from_unix_timestamp_millis(date_ms, hash.first_chunk().expect("it has 16"))
             }
         };
@@ -239,66 +224,6 @@ impl Books {
         Some(RunRecord::gather(&mut facts).expect("the index leads to a whole record"))
     }
 
-    /// Another of the owner's runs that has had a row with this payee, amount and reference, from a payer
-    /// that `is_readable`. To name any other would confirm a guess at its rows.
-    pub fn other_run_with(
-        &self,
-        run: &RunId,
-        payment: &Transfer,
-        is_readable: impl Fn(WalletId) -> bool,
-        archive: &dyn Archive,
-    ) -> Option<Repeat> {
-        let other = |date_ms| {
-            let mut was_first = true;
-            for id in run.index_ids_of_like(payment, date_ms) {
-                match self.row_at(run, &id, archive)? {
-                    (name, _) if name == run.name => was_first = false,
-                    (name, payer) if is_readable(payer) => {
-                        return Some(Repeat { run: name, was_first });
-                    }
-                    _ => {}
-                }
-            }
-            None
-        };
-        self.likeness_dates().chain([0]).filter_map(other).min_by_key(|it| !it.was_first)
-    }
-
-    /// The run's name and the payer of the row that the index finds by `id`, among the rows of this run's owner.
-    fn row_at(
-        &self,
-        run: &RunId,
-        id: &TransferId,
-        archive: &dyn Archive,
-    ) -> Option<(Key, WalletId)> {
-        let fact = read_facts(self.find(run.mark(), id, archive)?, 1, archive).next()?;
-        let RunEntry::Row(row) = fact.entry else { return None };
-        Some((fact.run.name, row.payment.id.wallet))
-    }
-
-    /// Every date that a row may have been filed under, whatever the retention was then. It was within four
-    /// steps of the horizon, which has only risen since.
-    fn likeness_dates(&self) -> impl Iterator<Item = u64> {
-        let (at_ms, now_ms) = (self.horizon().at_ms(), self.clock_ms());
-        let longest = self.likeness_step_ms().unwrap_or(0);
-        let steps = (STEP_MS_MIN.ilog2()..u64::BITS)
-            .map(|bits| 1 << bits)
-            .take_while(move |&it| it <= longest);
-        steps.flat_map(move |step| {
-            let first = at_ms.div_ceil(step);
-            // The next step has the even multiples.
-            let multiples = (first..first + 4).filter(move |it| step == longest || it % 2 == 1);
-            multiples.map(move |it| it * step).filter(move |&it| it <= now_ms)
-        })
-    }
-
-    /// With a retention the index takes only dated IDs, and a reader must be able to guess the date. So rows
-    /// are filed under the time rounded down to this step, which is at most half of the retention.
-    fn likeness_step_ms(&self) -> Option<u64> {
-        let at_ms = Some(self.horizon().at_ms()).filter(|&it| it > 0)?;
-        Some(1 << (self.clock_ms().saturating_sub(at_ms) / 2).max(STEP_MS_MIN).ilog2())
-    }
-
     /// The facts that write a `record` into its empty slot. `claimed` has the names of the runs whose
     /// uncommitted facts are about to take IDs in the index, and gets those of these rows.
     pub fn run_facts(
@@ -317,24 +242,9 @@ impl Books {
                 RunEntry::Revision { number, draft, pages }
             }
         };
-        let date_ms = self.likeness_step_ms().map_or(0, |step| self.clock_ms() / step * step);
-        let mut index = |row: &RunRow| {
-            for id in run.index_ids_of_like(&row.payment, date_ms) {
-                match claimed.get(&id).cloned().or_else(|| Some(self.row_at(run, &id, archive)?.0))
-                {
-                    Some(name) if name == run.name => break,
-                    Some(_) => {}
-                    None => {
-                        claimed.insert(id.clone(), run.name.clone());
-                        return Some(id);
-                    }
-                }
-            }
-            None
-        };
         let rows = record.rows().iter().map(|row| {
-            let is_indexed = !row.is_withdrawn && date_ms >= self.horizon().at_ms();
-            fact(RunEntry::Row(row.clone()), is_indexed.then(|| index(row)).flatten())
+            let file = || self.file_row(run, &row.payment, archive, claimed);
+            fact(RunEntry::Row(row.clone()), (!row.is_withdrawn).then(file).flatten())
         });
         [fact(head, Some(run.index_id(record.slot())))].into_iter().chain(rows).collect()
     }

@@ -119,6 +119,46 @@ fn a_row_is_still_found_after_the_retention_is_raised() {
     }
 }
 
+#[test]
+fn a_row_is_found_for_as_long_as_its_run_however_the_horizon_jumps() {
+    for first_horizon in [1, NOW - 2_000 * HOUR, NOW - HOUR] {
+        let (mut shard, jan) = (Shard::at(VERSION_20), dated(NOW + 2));
+        shard.apply(Op::Forget(first_horizon), NOW);
+        shard.write(&dated(NOW), &page(4));
+        shard.apply(Op::Forget(first_horizon + 1), NOW);
+        shard.write(&jan, &page(5));
+        shard.apply(Op::Forget(NOW + 2), NOW + HOUR);
+        assert!(shard.0.horizon().forgotten() > 0);
+        assert_eq!(shard.repeats(&dated(NOW + HOUR), 5), Some(jan.name.to_string()));
+        assert_eq!(shard.repeats(&dated(NOW + HOUR), 4), None);
+    }
+}
+
+#[test]
+fn the_last_of_many_runs_with_one_row_is_found_after_the_others_are_forgotten() {
+    let mut shard = Shard::at(VERSION_20);
+    for hour in 0..9 {
+        shard.apply(Op::Forget(NOW - 24 * HOUR + hour), NOW + hour * HOUR);
+        shard.write(&dated(NOW + hour * HOUR), &page(5));
+    }
+    let last = dated(NOW + 8 * HOUR);
+    shard.apply(Op::Forget(NOW + 8 * HOUR + 1), NOW + 9 * HOUR);
+    assert_eq!(shard.repeats(&dated(NOW + 9 * HOUR), 5), Some(last.name.to_string()));
+    assert_eq!(shard.repeats(&last, 5), None);
+}
+
+/// The index has this ID.
+#[test]
+fn a_lasting_row_keeps_its_id() {
+    let mut shard = Shard::at(VERSION_20);
+    shard.apply(Op::Forget(1), NOW);
+    let Op::Run(facts) = shard.writing(&dated(NOW), &page(5)) else { unreachable!() };
+    assert_eq!(
+        facts[1].index_id.as_ref().unwrap().to_string(),
+        "1:00000000-0000-7905-b401-ebb16f199812"
+    );
+}
+
 /// These are stored, the hashes in them too.
 #[test]
 fn a_runs_events_keep_their_bytes() {

@@ -104,7 +104,7 @@ impl Books {
     #[inline(always)]
     pub(crate) fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
         let (last, horizon) = (self.last_event(), self.horizon());
-        let is_known = |number| horizon.keeps(id, number) || archive.is_recalled();
+        let is_known = |number| horizon.keeps(mark, id, number) || archive.is_recalled();
         archive.find(mark, id).filter(|&number| number <= last && is_known(number))
     }
 

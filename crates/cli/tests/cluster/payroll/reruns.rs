@@ -45,3 +45,16 @@ async fn a_payroll_from_before_a_retention_names_the_rows_that_need_new_keys() {
     dev.run(&pay("900002,20\n")).await.says(3, "row 2  unknown").says(3, "Put only such rows");
     assert_eq!(finals(&dev, 2).await, [10, 0]);
 }
+
+#[tokio::test]
+async fn the_first_payroll_of_a_shard_with_a_retention_is_noticed_under_a_second_name() {
+    let dev = Dev::start_with(4, 1, |it| it.settings.retention_hours = Some(720.0)).await;
+    let file = File::new();
+    fund(&dev).await;
+    // The run is on shard 0, which has had no key yet, so its horizon is about to jump.
+    let pay = || file.pay("to,amount\n900001,10\n", &format!("--from 90 --key {}", new_key()));
+    dev.run(&pay()).await.says(0, "paid now: 1 row");
+    let of_2023 = "lookup 4:01890a5d-ac96-774b-bcce-b302099a8057";
+    until(async || dev.run(of_2023).await.stderr, |it| it.contains("retention")).await;
+    dev.run(&pay()).await.says(3, "repeat");
+}

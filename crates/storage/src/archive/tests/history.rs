@@ -302,6 +302,21 @@ fn a_cut_may_fall_anywhere_in_a_table_and_leaves_nothing_in_the_cache() {
 }
 
 #[test]
+fn a_key_of_the_date_0_lasts_for_as_long_as_its_event() {
+    let dir = folder_in_memory();
+    let dates = |number| if number % 10 == 0 { 0 } else { rising(number) };
+    let mut history = History::open(dir.path(), dates).unwrap();
+    for _ in 0..100 {
+        history.keep_newest(10_000);
+        history.write(500);
+        while history.tidy() {}
+        let oldest = (history.floor.dropped + 1).next_multiple_of(10);
+        assert_eq!(history.find(oldest), Some(oldest));
+    }
+    assert_eq!(history.find(10), None);
+}
+
+#[test]
 fn with_a_retention_the_files_level_off() {
     let dir = folder_in_memory();
     let mut history = History::open(dir.path(), rising).unwrap();

@@ -1,0 +1,160 @@
+//! Finds another of the owner's runs that has had a row with the same payee, amount and reference.
+//!
+//! The index has four places for such a row. Two are for any payer, which is enough to tell any run whether
+//! another has had it. Two more are for each payer, for a token that may not read the first two.
+//!
+//! With a retention the index takes only dated IDs, and drops them by their dates. But a reader cannot know
+//! the date of another run. So rows are filed under [`LASTING`] IDs, which stay for as long as their events do.
+
+use foldhash::HashMap;
+
+use super::{Repeat, RunEntry, RunId, read_facts};
+use crate::{Archive, Books, Key, Mark, Transfer, TransferId, VERSION_20, WalletId};
+
+/// The date in the ID that a row is filed under, if that is a UUIDv7.
+type Filing = Option<u64>;
+
+/// The filing of a row without a retention.
+const UNDATED: Filing = None;
+/// The filing of a row under a retention, from version 20.
+const LASTING: Filing = Some(0);
+/// The shortest [step](Books::likeness_step_ms).
+const STEP_MS_MIN: u64 = 1 << 10;
+
+/// A row in the index.
+struct Filed {
+    run: Key,
+    payer: WalletId,
+    /// The number of its event.
+    event: u64,
+}
+
+/// Whether an index keeps this ID until its event is forgotten, although the horizon has passed its date.
+pub(crate) fn is_lasting(mark: Mark, id: &TransferId) -> bool {
+    matches!(mark, Mark::Run(_))
+        && id.key.date_ms() == 0
+        && id.key.as_uuid().is_some_and(|uuid| uuid[6] >> 4 == 7)
+}
+
+impl RunId {
+    /// The places for a payment like this: two for any payer, and then two for its own.
+    fn places(&self, payment: &Transfer, filing: Filing) -> impl Iterator<Item = TransferId> {
+        let like = (payment.payee(), payment.amount, payment.reference().map(|it| it.as_str()));
+        let tags = ["", "/"].into_iter();
+        let of_any = tags.clone().map(move |tag| self.hashed(filing, &(tag, like)));
+        of_any.chain(tags.map(move |tag| self.hashed(filing, &(tag, like, payment.id.wallet))))
+    }
+}
+
+impl Books {
+    /// Another of the owner's runs that has had a row with this payee, amount and reference, from a payer
+    /// that `is_readable`. To name any other would confirm a guess at its rows.
+    pub fn other_run_with(
+        &self,
+        run: &RunId,
+        payment: &Transfer,
+        is_readable: impl Fn(WalletId) -> bool,
+        archive: &dyn Archive,
+    ) -> Option<Repeat> {
+        let other = |filing| {
+            let places = run.places(payment, filing).map(|id| self.row_at(run, &id, archive));
+            // Places are filled in order, but lasting ones are forgotten one by one.
+            let rows = places.take_while(|it| it.is_some() || filing == LASTING).flatten();
+            let (own, others): (Vec<_>, Vec<_>) = rows.partition(|it| it.run == run.name);
+            let others = others.into_iter().filter(|it| is_readable(it.payer));
+            let first = others.min_by_key(|it| it.event)?;
+            Some(Repeat { was_first: own.iter().all(|it| first.event < it.event), run: first.run })
+        };
+        let lasting = (self.horizon().at_ms() > 0).then_some(LASTING);
+        let filings = self.likeness_dates().map(Some).chain([UNDATED]).chain(lasting);
+        filings.filter_map(other).min_by_key(|it| !it.was_first)
+    }
+
+    /// Claims the ID that a new row is to be found by, unless the index has its like from this run, or no place.
+    pub(super) fn file_row(
+        &self,
+        run: &RunId,
+        payment: &Transfer,
+        archive: &dyn Archive,
+        claimed: &mut HashMap<TransferId, Key>,
+    ) -> Option<TransferId> {
+        let filing = self.filing()?;
+        let mut places = Vec::new();
+        for id in run.places(payment, filing) {
+            let claimant = claimed.get(&id);
+            let row = claimant.is_none().then(|| self.row_at(run, &id, archive)).flatten();
+            if claimant.or(row.as_ref().map(|it| &it.run)) == Some(&run.name) {
+                return None;
+            }
+            let is_free = claimant.is_none() && row.is_none();
+            places.push(Place { id, is_free, row });
+            if is_free && filing != LASTING {
+                break;
+            }
+        }
+        let place = match filing {
+            LASTING => lasting_place(&places, payment.id.wallet),
+            _ => places.last().filter(|it| it.is_free),
+        }?;
+        claimed.insert(place.id.clone(), run.name.clone());
+        Some(place.id.clone())
+    }
+
+    /// How a new row is filed, if it can be.
+    fn filing(&self) -> Option<Filing> {
+        let Some(step) = self.likeness_step_ms() else { return Some(UNDATED) };
+        if self.version() >= VERSION_20 {
+            return Some(LASTING);
+        }
+        let date_ms = self.clock_ms() / step * step;
+        (date_ms >= self.horizon().at_ms()).then_some(Some(date_ms))
+    }
+
+    /// The row that the index finds by `id`, among the rows of this run's owner.
+    fn row_at(&self, run: &RunId, id: &TransferId, archive: &dyn Archive) -> Option<Filed> {
+        let event = self.find(run.mark(), id, archive)?;
+        let fact = read_facts(event, 1, archive).next()?;
+        let RunEntry::Row(row) = fact.entry else { return None };
+        Some(Filed { run: fact.run.name, payer: row.payment.id.wallet, event })
+    }
+
+    /// Every date that version 19 may have filed a row under, whatever the retention was then. It was within
+    /// four steps of the horizon, which has only risen since.
+    fn likeness_dates(&self) -> impl Iterator<Item = u64> {
+        let (at_ms, now_ms) = (self.horizon().at_ms(), self.clock_ms());
+        let longest = self.likeness_step_ms().unwrap_or(0);
+        let steps = (STEP_MS_MIN.ilog2()..u64::BITS)
+            .map(|bits| 1 << bits)
+            .take_while(move |&it| it <= longest);
+        steps.flat_map(move |step| {
+            let first = at_ms.div_ceil(step);
+            // The next step has the even multiples.
+            let multiples = (first..first + 4).filter(move |it| step == longest || it % 2 == 1);
+            multiples.map(move |it| it * step).filter(move |&it| it <= now_ms)
+        })
+    }
+
+    /// With a retention, version 19 files rows under the time rounded down to this step.
+    fn likeness_step_ms(&self) -> Option<u64> {
+        let at_ms = Some(self.horizon().at_ms()).filter(|&it| it > 0)?;
+        Some(1 << (self.clock_ms().saturating_sub(at_ms) / 2).max(STEP_MS_MIN).ilog2())
+    }
+}
+
+/// One of the four places for a row.
+struct Place {
+    id: TransferId,
+    is_free: bool,
+    /// A place that is neither free nor has a row is claimed by a record that has not committed.
+    row: Option<Filed>,
+}
+
+/// The later of two rows is kept for longer, so it takes the place of the oldest one of its own payer.
+fn lasting_place(places: &[Place], payer: WalletId) -> Option<&Place> {
+    let (of_any, of_payer) = places.split_at(2);
+    let is_payers = |place: &Place| place.row.as_ref().is_some_and(|it| it.payer == payer);
+    let has_room = of_any.iter().any(|it| it.is_free) || of_any.iter().all(is_payers);
+    let pair = if has_room { of_any } else { of_payer };
+    let usable = pair.iter().filter(|it| it.is_free || it.row.is_some());
+    usable.min_by_key(|place| place.row.as_ref().map(|it| it.event))
+}
