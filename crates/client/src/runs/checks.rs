@@ -35,7 +35,7 @@ impl Plan {
         };
         let stop = if has_state(|it| matches!(it, RowState::Unanswered(_))) {
             return Some(Stop::Barred);
-        } else if self.dropped.iter().any(|it| it.state.is_paid())
+        } else if self.dropped.iter().any(|it| it.state.is_debited())
             || self.lines.iter().any(|it| matches!(it.state, RowState::KeyUsed(_)))
         {
             Stop::PaidRowDiffers
@@ -121,11 +121,20 @@ impl Plan {
         Ok(found.into_iter().flatten().collect())
     }
 
+    /// Stops it if a payee that the token may read could not take its due rows.
     pub fn check_payees(&mut self, wallets: &Wallets) -> Option<Stop> {
+        let mut incoming = HashMap::<_, i128>::new();
+        for payment in self.lines.iter().filter(|it| it.is_due()).map(|it| &it.row.payment) {
+            *incoming.entry(payment.payee()).or_default() += i128::from(payment.amount.0);
+        }
         let mut stop = None;
         for line in self.lines.iter_mut().filter(|it| it.is_due()) {
             let Some(payee) = line.row.payment.payee().and_then(|it| wallets.get(&it)) else {
                 continue;
+            };
+            let is_full = |payee: &Balance| {
+                let after = payee.signed().0 + incoming[&line.row.payment.payee()];
+                payee.bounds.max.is_some_and(|max| after > i128::from(max.0))
             };
             let reason = match (wallets.get(&line.payer()), payee) {
                 (_, None) => Reason::UnknownPayee,
@@ -133,14 +142,22 @@ impl Plan {
                 (Some(Some(payer)), Some(payee)) if payer.asset != payee.asset => {
                     Reason::AssetMismatch
                 }
-                _ => {
-                    line.is_payee_checked = true;
-                    continue;
-                }
+                (_, Some(payee)) if is_full(payee) => Reason::PayeeLimit,
+                _ => continue,
             };
             (line.state, stop) = (RowState::Unpayable(reason), Some(Stop::Unpayable));
         }
         stop
+    }
+
+    /// Whether another call has sent a row that was found unpayable. The row itself may then have filled its payee.
+    pub async fn has_unpayable_been_sent(&self, requests: Requests<'_>) -> Result<bool, Error> {
+        let lines = self.lines.iter().filter(|it| matches!(it.state, RowState::Unpayable(_)));
+        let is_sent = |line: &Line| {
+            let id = line.row.payment.id.clone();
+            async move { Ok(requests.look_up(&id).await?.is_some()) }
+        };
+        Ok(requests.each(("checking", ROWS_AT_ONCE), lines, is_sent).await?.contains(&true))
     }
 
     /// Stops it if a payer could not pay its due rows from its hold and its free money.

@@ -126,7 +126,7 @@ impl<'a> Driver<'a> {
         self.plan = Plan::make(self.requests, self.run, &self.recorded, &self.paid).await?;
         let barred = self.holds.values().find_map(|it| it.barred.clone());
         if let Some(error) = &barred
-            && !self.plan.lines.iter().any(|it| it.state.is_paid())
+            && !self.plan.lines.iter().any(|it| it.state.is_debited())
         {
             return Err(error.clone());
         }
@@ -140,6 +140,9 @@ impl<'a> Driver<'a> {
                 || !matches!(stop, Stop::Unfunded { reason: Reason::InsufficientFunds, .. })
         };
         let stop = self.plan.check_payees(&wallets);
+        if stop.is_some() && self.plan.has_unpayable_been_sent(self.requests).await? {
+            return Ok(Round::Overtaken);
+        }
         if let Some(stop) =
             stop.or_else(|| self.plan.check_funds(&wallets, &self.holds).filter(lasts))
         {
@@ -248,7 +251,7 @@ impl<'a> Driver<'a> {
 
     /// Rows stay due if their payer cannot go on, or once no row has been answered for a whole deadline.
     async fn pay(&mut self) -> Result<Round, Error> {
-        let (requests, tier, holds) = (self.requests, self.run.tier, &self.holds);
+        let (requests, holds) = (self.requests, &self.holds);
         let progress = &Mutex::new((Instant::now(), HashSet::new()));
         let progress = move || progress.lock().expect("nothing panics with the lock");
         let due = Vec::from_iter(self.plan.lines.iter_mut().filter(|it| it.is_due()));
@@ -262,10 +265,10 @@ impl<'a> Driver<'a> {
                 let hold = holds[&payer].active_key().expect("it is secured").clone();
                 let capture =
                     line.row.payment.clone().with_capture(Some(Capture { hold, keep: true }));
-                // A debit alone does not show that an unchecked payee can take the money.
-                let tier = if line.is_payee_checked { tier } else { Tier::Safe };
-                let send =
-                    || client.submit_for_acknowledgment(capture.clone(), tier, false, Vec::new());
+                // A debit is not enough, since a payee can close or fill up just after any check.
+                let send = || {
+                    client.submit_for_acknowledgment(capture.clone(), Tier::Safe, false, Vec::new())
+                };
                 line.state = match requests.patiently(send).await {
                     Ok(outcome) => {
                         progress().0 = Instant::now();

@@ -59,7 +59,7 @@ pub struct Run {
     pub id: RunId,
     /// Their order does not matter.
     pub rows: Vec<Payment>,
-    /// Fast or safe.
+    /// Fast or safe. They act alike, since a row is paid only once it has completed.
     pub tier: Tier,
     /// How long the sum stays held if the call is interrupted.
     pub hold_for: Duration,

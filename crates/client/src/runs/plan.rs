@@ -25,8 +25,6 @@ pub struct Line {
     pub failure: Option<Box<RowReport>>,
     /// What the attempts that were looked up have taken from holds.
     pub captured: u128,
-    /// Whether its payee was seen to be able to take it.
-    pub is_payee_checked: bool,
 }
 
 /// The rows that this call has paid in its earlier rounds.
@@ -53,7 +51,7 @@ pub fn gist(payment: &Transfer) -> Gist {
 impl Line {
     fn new(row: RunRow, is_new: bool) -> Self {
         let state = RowState::Due;
-        Self { row, state, is_new, failure: None, captured: 0, is_payee_checked: false }
+        Self { row, state, is_new, failure: None, captured: 0 }
     }
 
     pub fn payer(&self) -> WalletId {
@@ -96,8 +94,7 @@ impl Line {
                 }
                 Err(error) => return Err(error),
             };
-            // Its sender may not have checked its payee, so a debit is not enough at any tier. If that
-            // payee's shard is down it stays debited, and the other rows go on.
+            // If its payee's shard is down it stays debited, and the other rows go on.
             if !status.is_terminal()
                 && let Ok(later) = requests.client.lookup(id.clone(), None, Tier::Safe).await
             {
@@ -174,7 +171,7 @@ impl Plan {
             },
         );
         let mut moved = Vec::from_iter((0..lines.len()).filter(|&place| lines[place].is_none()));
-        let if_paid = |line: &Line| line.state.is_paid().then(|| gist(&line.row.payment));
+        let if_paid = |line: &Line| line.state.is_debited().then(|| gist(&line.row.payment));
         let dropped = pair(&mut lines, rest, if_paid, |place| wanted(&run.rows[place]));
         moved.retain(|&place| lines[place].is_some());
 
@@ -237,7 +234,7 @@ fn pair<M: std::hash::Hash + Eq>(
     mark_of_wanted: impl Fn(usize) -> M,
 ) -> Vec<Line> {
     let mut order = Vec::from_iter(0..recorded.len());
-    order.sort_by_key(|&index| !recorded[index].state.is_paid());
+    order.sort_by_key(|&index| !recorded[index].state.is_debited());
     let mut by_mark = HashMap::<_, Vec<_>>::new();
     for index in order.into_iter().rev() {
         if let Some(mark) = mark_of_recorded(&recorded[index]) {

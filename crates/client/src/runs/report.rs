@@ -87,15 +87,20 @@ impl Report {
 }
 
 impl RowState {
-    /// Whether its debit is committed, and has not come back.
+    /// Whether its payee has the money.
     pub fn is_paid(&self) -> bool {
+        matches!(self, Self::Earlier(Status::Completed) | Self::Sent(Status::Completed))
+    }
+
+    /// Whether it is paid, or its money is on its way and may yet come back.
+    pub(super) fn is_debited(&self) -> bool {
         matches!(self, Self::Earlier(status) | Self::Sent(status) if status.reason().is_none())
     }
 
     /// Whether the money may have moved, or may yet come back, without the caller having been told.
     pub fn is_in_doubt(&self) -> bool {
         match self {
-            Self::Earlier(status) => !status.is_terminal(),
+            Self::Earlier(status) | Self::Sent(status) => !status.is_terminal(),
             Self::Unanswered(error) => {
                 error.effect == Effect::Unknown || error.refusal() == Some(&Refusal::Conflict)
             }

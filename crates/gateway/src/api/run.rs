@@ -23,7 +23,7 @@ pub struct RunRequest {
     /// Their order does not matter.
     #[schema(value_type = Vec<RunRowRequest>, max_items = 20_000)]
     pub rows: Vec<Object<RunRowRequest>>,
-    /// `fast`, or `safe`, which is the default.
+    /// `fast` or `safe`. They act alike, since a row is paid only once it has completed.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
     /// How long the sum stays held if the run is interrupted. The default is an hour.
@@ -84,7 +84,7 @@ impl From<RunRequest> for runs::Run {
 }
 
 /// How a run stands. `completed`: every row is paid. `ready`: a dry run has found nothing wrong.
-/// `incomplete`: some rows are unpaid or have failed, and sending the run again retries them. `declined`:
+/// `incomplete`: some rows are unpaid, under way or have failed, and sending the run again retries them. `declined`:
 /// nobody more was paid, for want of money or of a payee. `conflict`: nobody more was paid, since that
 /// could have paid a row twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -60,3 +60,17 @@ async fn a_tied_token_checks_the_payees_that_it_can_read_and_awaits_the_others()
     assert_eq!(finals(&dev, 1).await, [0]);
     pay("to,amount\n91,5\n900003,5\n").await.says(3, "5 to 900003: unknown_payee");
 }
+
+#[tokio::test]
+async fn rows_that_would_pass_their_payees_ceiling_pay_nobody() {
+    let firm = Firm::new().await;
+    firm.0.run("wallet bound 900001 --max 100").await.says(0, "");
+    let text = "to,amount\n900001,60\n900002,5\n900001,41\n";
+    for flags in ["--key jan --dry-run", "--key jan --tier fast"] {
+        firm.pay(text, flags).await.says(3, "41 to 900001: payee_limit");
+    }
+    assert_eq!(finals(&firm.0, 2).await, [0, 0]);
+    let ran = firm.pay(&text.replace("41", "40"), "--key jan --tier fast").await;
+    ran.says(0, "row 1  completed");
+    assert_eq!(finals(&firm.0, 2).await, [100, 5]);
+}

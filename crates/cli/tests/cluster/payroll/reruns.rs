@@ -1,7 +1,13 @@
 //! A payroll is run again after a recovery, an outage or the start of a retention.
 
+use std::time::Duration;
+
 use tempfile::TempDir;
-use tollgate_client::new_key;
+use tollgate_client::{
+    new_key,
+    runs::{Payment, Report, Run},
+};
+use tollgate_ledger::{Amount, RunId};
 use tollgate_wire::Node;
 
 use super::{File, finals};
@@ -57,4 +63,24 @@ async fn the_first_payroll_of_a_shard_with_a_retention_is_noticed_under_a_second
     let of_2023 = "lookup 4:01890a5d-ac96-774b-bcce-b302099a8057";
     until(async || dev.run(of_2023).await.stderr, |it| it.contains("retention")).await;
     dev.run(&pay()).await.says(3, "repeat");
+}
+
+#[tokio::test]
+async fn a_run_is_not_paid_while_a_row_is_in_escrow() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let (from, to, node) = (dev.wallet(0, 10).await, dev.unopened(1), Node { shard: 1, seat: 0 });
+    let line = format!("token create firm --scopes read,transfer --wallets {from} --json");
+    let token = dev.run(&line).await.json()["token"].as_str().unwrap().into();
+    let client = dev.client.with_token(Some(token)).with_deadline(Duration::from_secs(2));
+    let row = Payment { from, to, amount: Amount(10), reference: None, key: None };
+    let run = Run::new(RunId { owner: Some(from), name: "jan".parse().unwrap() }, vec![row]);
+    dev.pause(node).await;
+    let read = async || {
+        _ = client.pay_run(&run).await;
+        client.read_run(&run.id, &()).await.ok().flatten()
+    };
+    let is_debited = |it: &Report| it.rows[0].state.name() == "debited";
+    let report = until(read, |it| it.as_ref().is_some_and(is_debited)).await;
+    dev.resume(node).await;
+    assert!(!report.unwrap().is_paid());
 }
