@@ -408,6 +408,8 @@ export class Client {
   /**
    * Pays the unpaid rows of a named run, such as a payroll. Check that it is `completed`. After an
    * error, call it again: no row is paid twice. The `run` of a `conflict` says what differs.
+   * If rows are unpaid while an earlier try may still pay them, it rejects with `unavailable`. To give
+   * such a run up, amend it to its paid rows.
    */
   async payRun(run: runs.RunRequest, options?: CallOptions): Promise<Run> {
     return this.#call(runs.paying(run), options);

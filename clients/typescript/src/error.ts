@@ -21,7 +21,7 @@ export class TollgateError extends Error {
   readonly shard: number | null;
   /** With `conflict`: the transfer that has the key, if the token may read it. */
   readonly existing: Outcome | null;
-  /** With the `conflict` of a run: its rows, which say what differs. */
+  /** With the `conflict` of a run, or one that is still in doubt: how its rows stand. */
   readonly run: Run | null;
   /** With the `conflict` of a closing: the number to send with it. */
   readonly close_version: number | null;

@@ -27,6 +27,8 @@ export interface Call<T> extends Request<T> {
   wallet?: string;
   /** Whether the answer is one that an earlier try, still on its way, could make untrue. */
   isTentative?: (answer: T) => boolean;
+  /** The error to give in place of such an answer, if asking again would not settle it. */
+  inDoubt?: (answer: T) => TollgateError | undefined;
 }
 
 export class Router {
@@ -55,11 +57,14 @@ export class Router {
     const misconfigured = new Set<Gateway>();
     let gateway = this.#hinted(call.wallet) ?? this.#usual;
     let inDoubt = false;
+    let doubt: TollgateError | undefined;
     for (;;) {
       try {
         const { answer, isInDoubt } = await this.send(gateway, call, deadline);
         inDoubt ||= isInDoubt;
         if (inDoubt && call.isTentative?.(answer)) throw uncommitted();
+        doubt = inDoubt ? call.inDoubt?.(answer) : undefined;
+        if (doubt) break;
         return answer;
       } catch (thrown) {
         const error = caught(thrown);
@@ -73,6 +78,7 @@ export class Router {
         gateway = this.#usual;
       }
     }
+    throw doubt;
   }
 
   /** Makes one try, which other gateways join if this one is silent for half of the time left. */

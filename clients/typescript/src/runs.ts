@@ -3,6 +3,7 @@
 import * as z from "zod";
 import * as answers from "./answers.js";
 import type { Run } from "./answers.js";
+import { TollgateError } from "./error.js";
 import { callOptions, encode, key, reference, type Whole, whole } from "./requests.js";
 import type { Call } from "./router.js";
 
@@ -63,6 +64,15 @@ function isNamed(run: Run, name: string, owner: string | undefined): boolean {
   return run.name === name && run.owner?.toString() === owner;
 }
 
+/** Stands for an answer with unpaid rows, which an unanswered try may yet pay. */
+function stillInDoubt(run: Run): TollgateError {
+  const detail =
+    `the run is ${run.status} (${run.detail ?? "some rows are unpaid"}), but an earlier try got ` +
+    "no answer and may still pay it; send it again, or give it up by amending revision " +
+    `${String(run.revision)} to its paid rows`;
+  return new TollgateError({ code: "unavailable", detail, status: 503, run });
+}
+
 /** @internal */
 export function paying(request: RunRequest): Call<Run> {
   const body = encode(runRequest, request, "run");
@@ -74,6 +84,7 @@ export function paying(request: RunRequest): Call<Run> {
     body: JSON.stringify(body),
     answer: answers.run,
     matches: (run) => isNamed(run, body.name, body.owner) && paid(run.rows) === paid(body.rows),
+    inDoubt: (run) => (body.dry_run || run.status === "completed" ? undefined : stillInDoubt(run)),
   };
 }
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { TollgateError } from "../src/index.js";
-import { Dev, wallet } from "./cluster.js";
+import { connect, Dev, serve, wallet } from "./cluster.js";
 
 const { ledger } = await Dev.start();
 
@@ -21,4 +21,20 @@ test("a run is paid once, and other rows need its revision", async () => {
   assert.deepEqual([amended.status, (await ledger.wallet(to)).final], ["completed", 15n]);
   assert.equal((await ledger.run("jan", { owner: from })).rows.length, 2);
   await assert.rejects(ledger.run("jan"), { code: "not_found" });
+});
+
+test("unpaid rows are in doubt while an earlier try may pay them", async () => {
+  for (const status of ["declined", "incomplete", "completed"]) {
+    let tries = 0;
+    const url = await serve((_, response) => {
+      if (tries++ === 0) return response.destroy();
+      const run = { name: "jan", owner: null, revision: 0, status, detail: null };
+      response.setHeader("content-type", "application/json");
+      return response.end(JSON.stringify({ ...run, rows: [], missing: [] }));
+    });
+    const pay = () => connect({ url }).payRun({ name: "jan", rows: [] });
+    if (status !== "completed")
+      await assert.rejects(pay, { effect: "unknown", code: "unavailable" });
+    assert.equal((await pay()).status, status);
+  }
 });

@@ -15,7 +15,7 @@ from urllib.parse import quote
 from . import _matching as matching
 from ._batch import UNCOMMITTED, Batch
 from ._deadline import Deadline, is_sure_refusal, time_to_repeat_s
-from ._runs import Row, Run, is_for_run
+from ._runs import Row, Run, is_for_run, still_in_doubt
 from ._sender import Request, Sender, encode, wallet_path, with_query
 from ._types import (
     MISDIRECTED,
@@ -361,11 +361,18 @@ class Calls:
         After an error, call it again: no row is paid twice. It raises `conflict` for other rows
         unless `amend` is the run's revision, and for rows that another run of the `owner` has had
         unless `again` is true. `Run.of_conflict` then says what differs.
+
+        If rows are unpaid while an earlier try may still pay them, it raises `unavailable`. To give
+        such a run up, amend it to its paid rows.
         """
         body: Json = {"name": name, "owner": owner, "rows": [row.to_json() for row in rows]}
         body |= {"tier": tier, "hold_for_ms": hold_for_ms, "count": count, "total": total}
         body |= {"dry_run": dry_run, "amend": amend, "again": again}
-        return Run.from_json(await self._sender.call(Request("POST", "runs", is_for_run, body)))
+        request = Request("POST", "runs", is_for_run, body)
+        answer = await self._sender.call(request)
+        if request.is_in_doubt and not dry_run and answer["status"] != "completed":
+            raise still_in_doubt(answer)
+        return Run.from_json(answer)
 
     async def run(self, name: str, *, owner: int | None = None) -> Run:
         """What has become of each row of a run."""

@@ -84,9 +84,20 @@ class Run:
 
     @classmethod
     def of_conflict(cls, error: TollgateError) -> Run | None:
-        """What differs, if `error` is the `conflict` of a run."""
+        """The run that `error` tells of: what differs in a `conflict`, or what is still in doubt."""
         run = error.problem.get("run")
         return cls.from_json(run) if run else None
+
+
+def still_in_doubt(answer: Json) -> TollgateError:
+    """Stands for an answer with unpaid rows, which an unanswered try may yet pay."""
+    detail = (
+        f"the run is {answer['status']} ({answer.get('detail') or 'some rows are unpaid'}), but an "
+        "earlier try got no answer and may still pay it; send it again, or give it up by amending "
+        f"revision {answer['revision']} to its paid rows"
+    )
+    problem = {"code": "unavailable", "detail": detail, "status": 503, "run": answer}
+    return TollgateError.from_json(problem)
 
 
 def is_for_run(asked: Json, answer: Json) -> bool:

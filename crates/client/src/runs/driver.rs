@@ -102,11 +102,13 @@ impl<'a> Driver<'a> {
                 // Whatever has stopped it may be the work of somebody who was recording these very rows.
                 Round::Stopped(stop) if !is_outdated => return Ok(Some(stop)),
                 Round::Stopped(_) | Round::Overtaken => {}
-                Round::Finished if is_outdated || self.run.dry_run => return Ok(None),
+                Round::Finished if self.run.dry_run => return Ok(None),
                 Round::Finished => {
                     let unfinished = self.plan.lines.iter().filter(|it| needs_hold(&it.state));
                     let kept = HashSet::<_>::from_iter(unfinished.map(Line::payer));
-                    self.release(|it| !kept.contains(&it.payer)).await;
+                    // Whoever has revised the run meanwhile pays from holds of their own.
+                    self.release(|it| !kept.contains(&it.payer) && (it.is_own || !is_outdated))
+                        .await;
                     return Ok(None);
                 }
             }
@@ -175,10 +177,19 @@ impl<'a> Driver<'a> {
 
     async fn check(&mut self) -> Result<Option<Stop>, Error> {
         let revision = self.recorded.revision;
+        // A row whose key was cancelled takes an amendment even before its run is recorded.
+        if revision == 0
+            && self.run.amend.is_some_and(|it| it != Amend::Revision(0))
+            && !self.plan.lines.iter().any(Line::is_cancelled)
+        {
+            return Ok(Some(Stop::NothingToAmend));
+        }
         let stop = self.plan.check_differences(revision, self.run.amend.is_some());
         if stop.is_some() {
             Ok(stop)
-        } else if self.plan.amends(revision) && self.amends != Some(revision) {
+        } else if self.amends > Some(revision)
+            || self.plan.amends(revision) && self.amends != Some(revision)
+        {
             Ok(Some(Stop::StaleAmendment))
         } else if self.run.again {
             Ok(None)
@@ -233,7 +244,8 @@ impl<'a> Driver<'a> {
     /// Commits the IDs under which the due rows are about to be sent. Gives the end of the round if it cannot.
     async fn record(&mut self) -> Result<Option<Round>, Error> {
         let (requests, changes) = (self.requests, self.plan.changes(&self.recorded));
-        if changes.is_empty() {
+        // An amendment that changes nothing takes a revision too, which no earlier request can then take.
+        if changes.is_empty() && self.amends != Some(self.recorded.revision) {
             return Ok(None);
         }
         let draft = self.recorded.store(changes).await?;

@@ -33,7 +33,7 @@ pub struct Holds {
     /// The hold that has money left, and how much it had when it was last seen.
     active: Option<(Key, Amount)>,
     /// Whether this call has made it, and whether it then had an earlier call's money.
-    is_own: bool,
+    pub is_own: bool,
     has_inherited: bool,
     /// Whether another call has made it since this one first looked.
     is_overtaken: bool,

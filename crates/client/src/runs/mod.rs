@@ -48,8 +48,9 @@ pub struct Payment {
 /// Which revision of a run other rows may replace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Amend {
-    /// The one that is the latest when the call begins.
+    /// The one that is the latest when the call begins. The run must have one.
     Latest,
+    /// With 0, the caller knows that the run is not recorded, as after it was declined.
     Revision(u32),
 }
 
@@ -68,7 +69,8 @@ pub struct Run {
     pub total: Option<u128>,
     /// Whether it only checks and reports.
     pub dry_run: bool,
-    /// Lets these rows replace the unpaid ones that the ledger has recorded.
+    /// Lets these rows replace the unpaid ones that the ledger has recorded. Once that is done, no earlier
+    /// call can pay any others.
     pub amend: Option<Amend>,
     /// Whether to pay rows although another of the owner's runs has had their like.
     pub again: bool,

@@ -60,6 +60,8 @@ pub enum Stop {
     PaidRowDiffers,
     /// The amendment is of a revision that is not the latest.
     StaleAmendment,
+    /// There is no run to amend. Its name or its owner may be mistyped.
+    NothingToAmend,
     /// Some rows may have been paid by other runs.
     Repeats,
     /// Payments were made under this name that the ledger has no run for, and this payer's rows do not fit them.
@@ -153,6 +155,9 @@ impl fmt::Display for Stop {
             ),
             Self::StaleAmendment => {
                 f.write_str("the run has another revision than the one that this would amend")
+            }
+            Self::NothingToAmend => {
+                f.write_str("there is no run to amend with this name and this owner")
             }
             Self::Repeats => f.write_str("other runs may have paid some of these rows"),
             Self::DiffersFromUnrecorded(payer) => write!(

@@ -36,6 +36,7 @@ pub struct RunRequest {
     /// Checks and reports, and changes nothing.
     pub dry_run: Option<bool>,
     /// The `revision` whose unpaid rows these replace. They must still have every row that is paid.
+    /// To give up a run that was declined, send no rows. No delayed request can then pay it.
     pub amend: Option<u32>,
     /// Pays rows although another of the owner's runs has had their payee, amount and reference.
     pub again: Option<bool>,
@@ -172,6 +173,7 @@ impl Run {
                 (RunStatus::Declined, "")
             }
             Some(Stop::PaidRowDiffers) => (RunStatus::Conflict, ""),
+            Some(Stop::NothingToAmend) => (RunStatus::Conflict, "; check `name` and `owner`"),
             Some(Stop::Differs | Stop::StaleAmendment) => {
                 (RunStatus::Conflict, "; to replace its unpaid rows, send its revision as `amend`")
             }

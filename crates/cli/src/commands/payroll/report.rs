@@ -113,6 +113,9 @@ fn advice(stop: &Stop) -> &'static str {
         Stop::StaleAmendment => {
             ". It has changed meanwhile, so check that this file is still the latest"
         }
+        Stop::NothingToAmend => {
+            ". Give the --key and the --owner that the payroll first had. Only if it has paid nobody under any other, leave out --amend"
+        }
         Stop::Repeats => {
             ". To finish or correct a payroll, use its own --key. If these are new payments, add --again"
         }

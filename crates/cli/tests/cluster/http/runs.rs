@@ -108,3 +108,34 @@ async fn a_run_goes_on_once_its_caller_has_hung_up() {
     dev.resume(node).await;
     until(async || http.get("/v1/wallets/2").await.ok(), |it| it["final"] == 10).await;
 }
+
+#[tokio::test]
+async fn only_a_revision_that_the_run_has_had_can_be_amended() {
+    let (_dev, http) = firm().await;
+    let pay = async |amend| http.post("/v1/runs", run(&[(2, 10)], json!({"amend": amend}))).await;
+    has(&pay(1).await.problem(409, "conflict"), json!({"effect": "none"}));
+    has(&pay(0).await.ok(), json!({"status": "completed", "revision": 1}));
+    pay(2).await.problem(409, "conflict");
+}
+
+#[tokio::test]
+async fn an_amendment_fences_every_earlier_request_although_it_changes_nothing() {
+    let (_dev, http) = firm().await;
+    let pay = async |body: &Value| http.post("/v1/runs", body.clone()).await;
+    let fund = async |key| {
+        http.post("/v1/issues", json!({"key": key, "to": 1, "amount": 100})).await.ok();
+    };
+    for (key, delayed, revision) in
+        [("a", run(&[(2, 101)], json!({})), 0), ("b", run(&[(2, 201)], json!({"amend": 1})), 1)]
+    {
+        has(&pay(&delayed).await.ok(), json!({"status": "declined", "revision": revision}));
+        for _ in 0..2 {
+            let given_up = pay(&run(&[], json!({"amend": revision}))).await.ok();
+            assert_eq!(given_up["status"], "completed");
+        }
+        fund(key).await;
+        pay(&delayed).await.problem(409, "conflict");
+    }
+    has(&http.get("/v1/runs/jan?owner=1").await.ok(), json!({"revision": 2, "rows": []}));
+    has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 300, "held": 0}));
+}

@@ -441,3 +441,14 @@ async fn a_hold_names_its_run_only_for_a_token_that_reaches_the_owner() {
         assert_eq!(error.refusal(), Some(&tollgate_wire::Refusal::OutOfRange(stranger)));
     }
 }
+
+#[tokio::test]
+async fn an_amendment_of_no_run_pays_nobody() {
+    let group = Group::new().await;
+    group.pay(ROWS, "--key jan").await.says(0, "");
+    for flags in ["--key jan --owner 12", "--key Jan", "--key Jan --again", "--key Jan --dry-run"] {
+        let ran = group.pay("12,900001,11\n", &format!("{flags} --amend")).await;
+        ran.says(3, "no run to amend");
+    }
+    assert_eq!((group.paid().await, group.held(12).await), (vec![10, 20, 0], 0));
+}
