@@ -176,7 +176,8 @@ async fn paid_under_keys<'a>(
             Ok(page) => page,
             Err(error) => match error.refusal() {
                 Some(Refusal::OutOfRange(_)) => return Ok(None),
-                Some(Refusal::NotFound | Refusal::Expired) => break,
+                // The retention may pass the cursor between two pages.
+                Some(Refusal::NotFound | Refusal::Expired | Refusal::Forgotten(..)) => break,
                 _ => return Err(without_effect(error)),
             },
         };

@@ -86,6 +86,11 @@ pub trait Observer: Sync {
     fn make_room(&self, _rows: usize) -> Result<(), Refusal> {
         Ok(())
     }
+
+    /// The call has found that the run has so many rows, or has had them at one time.
+    fn check_size(&self, _rows: usize) -> Result<(), Refusal> {
+        Ok(())
+    }
 }
 
 impl Observer for () {}

@@ -1,6 +1,9 @@
 //! Reads and writes the ledger's record of a run.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
@@ -33,6 +36,10 @@ pub struct Recorded<'a> {
     pub revision: u32,
     /// By their [first IDs](first_id), the withdrawn ones too.
     pub rows: IndexMap<TransferId, RunRow>,
+    /// How many of them are not withdrawn.
+    size: usize,
+    /// For how many the observer has made room.
+    room: usize,
 }
 
 /// Rows whose pages are stored, and which take effect once a revision names them.
@@ -48,7 +55,8 @@ pub fn first_id(row: &RunRow) -> TransferId {
 
 impl<'a> Recorded<'a> {
     pub fn new(requests: Requests<'a>, id: &'a RunId) -> Self {
-        Self { requests, id, is_for_recovery: false, revision: 0, rows: IndexMap::new() }
+        let rows = IndexMap::new();
+        Self { requests, id, is_for_recovery: false, revision: 0, rows, size: 0, room: 0 }
     }
 
     /// A server of an earlier release would hang up on a request about a run.
@@ -70,22 +78,39 @@ impl<'a> Recorded<'a> {
         while let Some(RunRecord::Revision { draft, pages, .. }) =
             self.read(RunSlot::Revision(self.revision + 1)).await?
         {
-            self.requests.observer.make_room(pages as usize * RUN_PAGE_ROWS).map_err(refused)?;
-            let this = &*self;
-            let read = |number| async move {
-                let lost = || invalid(format!("a recovery has left out rows of run {}", this.id));
-                Ok((number, this.read(RunSlot::Page { draft, number }).await?.ok_or_else(lost)?))
-            };
-            let mut pages = self.requests.each(("reading", PAGES_AT_ONCE), 0..pages, read).await?;
-            pages.sort_unstable_by_key(|(number, _)| *number);
-            self.advance(pages.iter().flat_map(|(_, page)| page.rows()).cloned());
+            for first in (0..pages).step_by(PAGES_AT_ONCE) {
+                self.read_pages(
+                    draft,
+                    first..pages.min(first.saturating_add(PAGES_AT_ONCE as u32)),
+                )
+                .await?;
+            }
+            self.revision += 1;
         }
         Ok(self.revision > before)
     }
 
-    fn advance(&mut self, changes: impl Iterator<Item = RunRow>) {
-        self.rows.extend(changes.map(|row| (first_id(&row), row)));
-        self.revision += 1;
+    /// A retried row replaces its earlier attempt, so the memory grows with the rows, and not with the revisions.
+    async fn read_pages(&mut self, draft: u64, numbers: Range<u32>) -> Result<(), Error> {
+        let (observer, needed) =
+            (self.requests.observer, self.rows.len() + numbers.len() * RUN_PAGE_ROWS);
+        observer.make_room(needed.saturating_sub(self.room)).map_err(refused)?;
+        self.room = self.room.max(needed);
+        let this = &*self;
+        let read = |number| async move {
+            let lost = || invalid(format!("a recovery has left out rows of run {}", this.id));
+            Ok((number, this.read(RunSlot::Page { draft, number }).await?.ok_or_else(lost)?))
+        };
+        let mut pages = self.requests.each(("reading", PAGES_AT_ONCE), numbers, read).await?;
+        pages.sort_unstable_by_key(|(number, _)| *number);
+        pages.iter().flat_map(|(_, page)| page.rows()).for_each(|row| self.insert(row.clone()));
+        observer.check_size(self.size).map_err(refused)
+    }
+
+    fn insert(&mut self, row: RunRow) {
+        self.size += usize::from(!row.is_withdrawn);
+        let former = self.rows.insert(first_id(&row), row);
+        self.size -= usize::from(former.is_some_and(|it| !it.is_withdrawn));
     }
 
     /// The rows for those `paid` captures that it lacks. A later attempt at one of its rows takes that one's place.
@@ -151,7 +176,8 @@ impl<'a> Recorded<'a> {
             Err(error) if error.refusal() == Some(&Refusal::Conflict) => return Ok(false),
             result => result?,
         };
-        self.advance(rows.into_iter());
+        rows.into_iter().for_each(|row| self.insert(row));
+        self.revision += 1;
         Ok(true)
     }
 

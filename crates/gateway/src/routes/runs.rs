@@ -25,7 +25,7 @@ use crate::{
 };
 
 const ROWS_MAX: usize = 20_000;
-/// Each revision adds the rows that it changes.
+/// The command line can record longer runs.
 const RECORDED_ROWS_MAX: usize = 3 * ROWS_MAX;
 /// About what a row takes while it is paid, and while it is only read.
 const PAID_ROW_BYTES: usize = 512;
@@ -33,26 +33,28 @@ const READ_ROW_BYTES: usize = 256;
 
 /// Charges a budget for a run's recorded rows, which can be far more than the request has.
 struct Room {
-    charge: Mutex<(usize, Charge)>,
+    charge: Mutex<Charge>,
     row_bytes: usize,
 }
 
 impl Room {
     fn new(charge: Charge, row_bytes: usize) -> Self {
-        Self { charge: Mutex::new((0, charge)), row_bytes }
+        Self { charge: Mutex::new(charge), row_bytes }
     }
 }
 
 impl Observer for Room {
     fn make_room(&self, more: usize) -> Result<(), Refusal> {
-        let (rows, charge) = &mut *lock(&self.charge);
-        *rows += more;
-        if *rows > RECORDED_ROWS_MAX {
+        lock(&self.charge).grow(more * self.row_bytes).map_err(|_| Refusal::Overloaded)
+    }
+
+    fn check_size(&self, rows: usize) -> Result<(), Refusal> {
+        if rows > RECORDED_ROWS_MAX {
             return Err(Refusal::Invalid(
                 "this run is too large for HTTP; use the command line".into(),
             ));
         }
-        charge.grow(more * self.row_bytes).map_err(|_| Refusal::Overloaded)
+        Ok(())
     }
 }
 

@@ -139,3 +139,25 @@ async fn an_amendment_fences_every_earlier_request_although_it_changes_nothing()
     has(&http.get("/v1/runs/jan?owner=1").await.ok(), json!({"revision": 2, "rows": []}));
     has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 300, "held": 0}));
 }
+
+#[tokio::test]
+async fn a_run_does_not_grow_too_large_by_being_sent_again() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let (from, to) = (dev.wallet(0, 20_000).await, dev.unopened(0));
+    // This token cannot check the payee, so each try fails and takes a revision.
+    let line = format!("token create firm --scopes read,transfer --wallets {from} --json");
+    let token = dev.run(&line).await.json()["token"].as_str().unwrap().into();
+    let row = Payment { from, to, amount: Amount(1), reference: None, key: None };
+    let id = RunId { owner: Some(from), name: "jan".parse().unwrap() };
+    let (firm, run) = (dev.client.with_token(Some(token)), Run::new(id, vec![row; 20_000]));
+    for revision in 1..=4 {
+        assert_eq!(firm.pay_run(&run).await.unwrap().revision, revision);
+    }
+    dev.client.open([to]).await.unwrap();
+    let rows = vec![json!({"from": from.get(), "to": to.get(), "amount": 1}); 20_000];
+    let body = json!({"name": "jan", "owner": from.get(), "rows": rows});
+    let http = Http::new(&dev)
+        .with("authorization", format!("Bearer {}", dev.root_token().unwrap().expose()));
+    assert_eq!(http.post("/v1/runs", body).await.ok()["status"], "completed");
+    assert_eq!(http.get(&format!("/v1/runs/jan?owner={from}")).await.ok()["status"], "completed");
+}

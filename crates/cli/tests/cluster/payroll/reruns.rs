@@ -1,14 +1,19 @@
 //! A payroll is run again after a recovery, an outage or the start of a retention.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
+use futures::future::join_all;
 use tempfile::TempDir;
+use tokio::time::sleep;
 use tollgate_client::{
     new_key,
-    runs::{Payment, Report, Run},
+    runs::{Payment, Run},
 };
-use tollgate_ledger::{Amount, RunId};
-use tollgate_wire::Node;
+use tollgate_ledger::{Amount, RunId, Tier};
+use tollgate_wire::{Node, Refusal};
 
 use super::{File, finals};
 use crate::harness::{Dev, until};
@@ -67,20 +72,49 @@ async fn the_first_payroll_of_a_shard_with_a_retention_is_noticed_under_a_second
 
 #[tokio::test]
 async fn a_run_is_not_paid_while_a_row_is_in_escrow() {
-    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let dev = Dev::start(2, 1).await;
     let (from, to, node) = (dev.wallet(0, 10).await, dev.unopened(1), Node { shard: 1, seat: 0 });
-    let line = format!("token create firm --scopes read,transfer --wallets {from} --json");
-    let token = dev.run(&line).await.json()["token"].as_str().unwrap().into();
-    let client = dev.client.with_token(Some(token)).with_deadline(Duration::from_secs(2));
-    let row = Payment { from, to, amount: Amount(10), reference: None, key: None };
-    let run = Run::new(RunId { owner: Some(from), name: "jan".parse().unwrap() }, vec![row]);
     dev.pause(node).await;
-    let read = async || {
-        _ = client.pay_run(&run).await;
-        client.read_run(&run.id, &()).await.ok().flatten()
-    };
-    let is_debited = |it: &Report| it.rows[0].state.name() == "debited";
-    let report = until(read, |it| it.as_ref().is_some_and(is_debited)).await;
+    let debited = dev.pay(from, to, 10, Tier::Fast).await.0.transfer;
+    let row =
+        Payment { from, to, amount: debited.amount, reference: None, key: Some(debited.id.key) };
+    let run = Run::new(RunId { owner: Some(from), name: "jan".parse().unwrap() }, vec![row]);
+    let client = dev.client.with_deadline(Duration::from_secs(3));
+    let sent = until(async || client.pay_run(&run).await, Result::is_ok).await.unwrap();
+    let read = until(async || client.read_run(&run.id, &()).await, Result::is_ok).await.unwrap();
     dev.resume(node).await;
-    assert!(!report.unwrap().is_paid());
+    for report in [sent, read.unwrap()] {
+        assert_eq!((report.rows[0].state.name(), report.is_paid()), ("debited", false));
+    }
+}
+
+#[tokio::test]
+async fn a_new_run_is_paid_while_the_retention_eats_its_payees_history() {
+    let dev = Dev::start_with(1, 1, |it| {
+        it.settings.retention_hours = Some(8.0 / 3_600.0);
+        it.settings.simulated_rtt_us = 100_000;
+    })
+    .await;
+    let (from, to) = (dev.wallet(0, 1 << 30).await, dev.wallet(0, 0).await);
+    let is_over = AtomicBool::new(false);
+    let trade = async {
+        while !is_over.load(Relaxed) {
+            join_all((0..40).map(|_| dev.pay(from, to, 1, Tier::Fast))).await;
+        }
+    };
+    let pay = async |number: u64| {
+        sleep(Duration::from_millis(100 * number)).await;
+        let row = Payment { from, to, amount: Amount(1 + number), reference: None, key: None };
+        let run = Run::new(RunId { owner: Some(from), name: new_key() }, vec![row]);
+        dev.client.pay_run(&Run { dry_run: true, ..run }).await.err()
+    };
+    let payrolls = async {
+        dev.pay_until_forgotten((from, to), to).await;
+        let errors = join_all((0..40).map(pay)).await;
+        is_over.store(true, Relaxed);
+        errors
+    };
+    // On a slow machine the name itself may expire.
+    let errors = tokio::join!(payrolls, trade).0.into_iter().flatten();
+    errors.for_each(|it| assert_eq!(it.refusal(), Some(&Refusal::Expired)));
 }
