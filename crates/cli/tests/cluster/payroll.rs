@@ -3,6 +3,7 @@
 mod corrections;
 mod holds;
 mod malformed;
+mod owners;
 mod reruns;
 mod runs;
 

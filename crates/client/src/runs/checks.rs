@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tollgate_ledger::{Amount, Reason, Repeat, WalletId};
+use tollgate_ledger::{Amount, Reason, Repeat, RunId, WalletId};
 use tollgate_wire::{Balance, Refusal};
 
 use super::{
-    RowState, Stop,
+    RowState, Run, Stop,
     holds::Holds,
     plan::{Line, Plan},
     records::Recorded,
@@ -29,7 +29,8 @@ impl Plan {
     }
 
     /// Stops it if it would change the run without leave, or would change what has been paid.
-    pub fn check_differences(&mut self, revision: u32, may_amend: bool) -> Option<Stop> {
+    pub fn check_differences(&mut self, revision: u32, run: &Run) -> Option<Stop> {
+        let may_amend = run.amend.is_some();
         let has_state = |is_it: fn(&RowState) -> bool| {
             self.lines.iter().chain(&self.dropped).any(|it| is_it(&it.state))
         };
@@ -39,6 +40,11 @@ impl Plan {
             || self.lines.iter().any(|it| matches!(it.state, RowState::KeyUsed(_)))
         {
             Stop::PaidRowDiffers
+        } else if let Some((payer, taker)) = self.lines.iter().find_map(|it| match &it.state {
+            RowState::Taken(taker) => Some((it.payer(), taker.clone())),
+            _ => None,
+        }) {
+            if run.has_own_keys() { Stop::KeysTaken } else { Stop::Namesake(payer, taker) }
         } else if !may_amend && (self.amends(revision) || !self.moved.is_empty()) {
             Stop::Differs
         } else {
@@ -79,6 +85,31 @@ impl Plan {
             captured > recognised || wanted > captured + u128::from(it.unspent.0)
         };
         holds.values().find(differs).map(|it| Stop::DiffersFromUnrecorded(it.payer))
+    }
+
+    /// Stops a run that is not recorded if it may be a payroll that has begun under another owner. That is likely
+    /// if only one of the two has an owner. Two owners are two firms, unless the other has paid these very rows.
+    pub async fn check_namesakes(
+        &mut self,
+        requests: Requests<'_>,
+        run: &Run,
+        holds: &BTreeMap<WalletId, Holds>,
+    ) -> Result<Option<Stop>, Error> {
+        let namesake = |payer| holds[&payer].namesake.as_ref();
+        if holds.values().all(|it| it.namesake.is_none()) {
+            return Ok(None);
+        }
+        let mut payers = self.sums().into_keys();
+        let lacks_owner = |other: &RunId| other.owner.is_none() || run.id.owner.is_none();
+        let mut suspect = payers.find(|&it| namesake(it).is_some_and(lacks_owner));
+        for place in Plan::paid_under_name(requests, run, |it| namesake(it).is_some()).await? {
+            let line = &mut self.lines[place];
+            if line.is_due() {
+                (line.state, suspect) =
+                    (RowState::Repeats(run.id.name.clone()), Some(line.payer()));
+            }
+        }
+        Ok(suspect.and_then(|payer| Some(Stop::Namesake(payer, namesake(payer)?.clone()))))
     }
 
     /// Stops it if another run has had one of its new rows, in a way that `counts`.

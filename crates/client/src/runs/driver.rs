@@ -15,7 +15,7 @@ use super::{
     Amend, Report, RowReport, RowState, Run, Stop,
     earlier::KeyedRows,
     holds::{Holds, Secured, await_rest, new_label},
-    plan::{Line, Paid, Plan, survey_recorded},
+    plan::{Line, Paid, Plan, Surveyor},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests},
 };
@@ -125,7 +125,8 @@ impl<'a> Driver<'a> {
         let began = Instant::now();
         // The holds come first, so that each has no less than the rows that are then found due.
         self.survey_holds().await?;
-        self.plan = Plan::make(self.requests, self.run, &self.recorded, &self.paid).await?;
+        self.plan =
+            Plan::make(self.requests, self.run, &self.recorded, (&self.paid, &self.holds)).await?;
         let barred = self.holds.values().find_map(|it| it.barred.clone());
         if let Some(error) = &barred
             && !self.plan.lines.iter().any(|it| it.state.is_debited())
@@ -184,7 +185,7 @@ impl<'a> Driver<'a> {
         {
             return Ok(Some(Stop::NothingToAmend));
         }
-        let stop = self.plan.check_differences(revision, self.run.amend.is_some());
+        let stop = self.plan.check_differences(revision, self.run);
         if stop.is_some() {
             Ok(stop)
         } else if self.amends > Some(revision)
@@ -195,6 +196,11 @@ impl<'a> Driver<'a> {
             Ok(None)
         } else if revision == 0
             && let Some(stop) = self.plan.check_unrecorded(&self.holds)
+        {
+            Ok(Some(stop))
+        } else if revision == 0
+            && let Some(stop) =
+                self.plan.check_namesakes(self.requests, self.run, &self.holds).await?
         {
             Ok(Some(stop))
         } else if let Some(stop) = self.plan.check_repeats(&self.recorded, |_| true).await? {
@@ -345,7 +351,8 @@ pub async fn read(requests: Requests<'_>, id: &RunId) -> Result<Option<Report>, 
     if !recorded.catch_up().await? {
         return Ok(None);
     }
-    let lines = survey_recorded(requests, &recorded, &Paid::new()).await?;
+    let surveyor = Surveyor { requests, id, paid: &Paid::new(), passes_taken: false };
+    let lines = surveyor.survey_recorded(&recorded).await?;
     let report = |line: &Line| match &line.failure {
         Some(failure) if line.is_due() => RowReport::clone(failure),
         _ => line.report(),

@@ -11,7 +11,7 @@ use super::{
     keys,
     plan::{Plan, gist},
     records::Recorded,
-    requests::{ROWS_AT_ONCE, Requests, is_barred, without_effect},
+    requests::{ROWS_AT_ONCE, Requests, unless_hidden, without_effect},
 };
 use crate::{Error, Outcome};
 
@@ -116,7 +116,7 @@ impl Plan {
                 Err(rows) => unread.extend(rows),
             }
         }
-        let has_keys = run.rows.first().is_some_and(|it| it.key.is_some());
+        let has_keys = run.has_own_keys();
         if !unread.is_empty() {
             let name = Some(&run.id.name).filter(|_| !has_keys);
             let payers = possible_payers(requests, recorded.own_payers(PAYERS_MAX).await?, name);
@@ -217,14 +217,4 @@ async fn possible_payers(
 
 async fn look_up(requests: Requests<'_>, id: &TransferId) -> Result<Option<Outcome>, Error> {
     unless_hidden(requests.look_up(id).await)
-}
-
-/// A wallet that the token cannot read is another firm's, and what the retention has taken is not known.
-fn unless_hidden<T>(read: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
-    match read {
-        Err(it) if is_barred(&it) || matches!(it.refusal(), Some(Refusal::OutOfRange(_))) => {
-            Ok(None)
-        }
-        read => read.map_err(without_effect),
-    }
 }

@@ -2,6 +2,9 @@
 //!
 //! Each call pays from a hold of its own, which takes over the one before in a single step and is never smaller.
 //! So the money is never free in between, and each row is reported as paid by one call only.
+//!
+//! Runs of several owners may have one name and one payer. The first to ask for a hold gets that name as the
+//! [stem](keys) of its keys in that wallet, since the hold's key can be used only once. The others take other stems.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -24,6 +27,10 @@ const POLL: Duration = Duration::from_millis(100);
 pub struct Holds {
     pub payer: WalletId,
     run: RunId,
+    /// What the keys of the next hold, and of new rows, are derived from.
+    pub stem: Key,
+    /// Another run that has this one's name as its stem, and has paid or is holding money.
+    pub namesake: Option<RunId>,
     /// The payer's rows, if they have their own keys.
     pub keyed: Option<KeyedRows>,
     /// Tells this call's holds from those of others.
@@ -84,37 +91,56 @@ fn granted_at(hold: &Outcome) -> Option<SystemTime> {
     )
 }
 
-/// The holds that a payer has had under one name.
+/// What one run has had of a payer's holds.
 #[derive(Default)]
 struct Series {
+    /// How many keys of the last stem are used, by any run.
     count: u32,
     active: Option<Outcome>,
     captured: Option<u128>,
     unspent: Amount,
     barred: Option<Error>,
+    /// Another run whose holds have paid or are active.
+    other: Option<RunId>,
 }
 
 impl Series {
-    async fn read(requests: Requests<'_>, wallet: WalletId, name: &Key) -> Result<Self, Error> {
-        let mut series = Self::default();
-        loop {
-            let id = TransferId { wallet, key: keys::of_hold(name, series.count + 1) };
-            let hold = match requests.look_up(&id).await {
-                Ok(Some(hold)) => hold,
-                Ok(None) => return Ok(series),
-                Err(error) if is_barred(&error) => {
-                    return Ok(Self { barred: Some(error), ..series });
-                }
+    /// Adds the holds that `run` has had under a stem, and says whether that is free for it to use.
+    ///
+    /// Version 19's command let runs share a stem, so every hold is asked whose it is.
+    async fn read(
+        &mut self,
+        requests: Requests<'_>,
+        (wallet, stem): (WalletId, &Key),
+        run: &RunId,
+    ) -> Result<bool, Error> {
+        let mut holds = Vec::new();
+        self.barred = loop {
+            let id = TransferId { wallet, key: keys::of_hold(stem, holds.len() as u32 + 1) };
+            match requests.look_up(&id).await {
+                Ok(Some(hold)) => holds.push(hold),
+                Ok(None) => break None,
+                Err(error) if is_barred(&error) => break Some(error),
                 Err(error) => return Err(error),
-            };
-            series.count += 1;
-            if let Some(state) = &hold.hold {
-                series.unspent = state.remaining + state.released;
-                let captured = hold.transfer.amount - series.unspent;
-                *series.captured.get_or_insert(0) += u128::from(captured.0);
             }
-            series.active = Some(hold).filter(|it| !remaining(it).is_zero()).or(series.active);
+        };
+        self.count = holds.len() as u32;
+        // A hold from before runs names none, and belongs to the first run that came after it.
+        let first = holds.iter().find_map(|it| run_of(&it.transfer));
+        for hold in holds {
+            let Some(state) = &hold.hold else { continue };
+            let other = run_of(&hold.transfer).or_else(|| first.clone()).filter(|it| it != run);
+            if other.is_some() {
+                let has_begun = state.released < hold.transfer.amount;
+                self.other = self.other.take().or(other.filter(|_| has_begun));
+                continue;
+            }
+            self.unspent = state.remaining + state.released;
+            let captured = hold.transfer.amount - self.unspent;
+            *self.captured.get_or_insert(0) += u128::from(captured.0);
+            self.active = Some(hold).filter(|it| !remaining(it).is_zero()).or(self.active.take());
         }
+        Ok(first.is_none_or(|it| it == *run))
     }
 }
 
@@ -122,7 +148,9 @@ impl Holds {
     pub fn new(payer: WalletId, run: RunId, label: Reference) -> Self {
         Self {
             payer,
+            stem: run.name.clone(),
             run,
+            namesake: None,
             keyed: None,
             label,
             count: 0,
@@ -143,7 +171,7 @@ impl Holds {
     }
 
     fn next_id(&self) -> TransferId {
-        self.id(keys::of_hold(&self.run.name, self.count + 1))
+        self.id(keys::of_hold(&self.stem, self.count + 1))
     }
 
     pub fn active_key(&self) -> Option<&Key> {
@@ -161,10 +189,16 @@ impl Holds {
 
     pub async fn survey(&mut self, requests: Requests<'_>) -> Result<(), Error> {
         let before = self.active_key().cloned();
-        let mut series = Series::read(requests, self.payer, &self.run.name).await?;
+        let mut series = Series::default();
+        self.stem = self.run.name.clone();
+        while !series.read(requests, (self.payer, &self.stem), &self.run).await? {
+            self.stem = keys::next_stem(&self.stem, self.run.owner);
+        }
+        self.namesake = series.other.take().filter(|it| it.name == self.run.name);
         (self.count, self.barred) = (series.count, series.barred.take());
         if let Some(rows) = self.keyed.as_ref().filter(|_| series.captured.is_none()) {
-            series = Series::read(requests, self.payer, &rows.least_key).await?;
+            series = Series::default();
+            series.read(requests, (self.payer, &rows.least_key), &self.run).await?;
             // The money of a longer file's other rows must stay held.
             let captured = series.captured.unwrap_or(0);
             let sum = |hold: &Outcome| captured + u128::from(remaining(hold).0);

@@ -1,14 +1,21 @@
 //! The keys of a run's transfers. They never change, so a payroll that was paid before the ledger recorded
 //! runs is recognised by them.
+//!
+//! They are derived from a *stem*. That is the run's name, unless a run of another owner has that in the payer's wallet.
 
 use std::collections::HashSet;
 
 use tollgate_ledger::{Key, TransferId, WalletId};
 use uuid::Builder;
 
-/// The first key of the payee's `nth` row, from 1, in the run with this `name`.
-pub fn of_row(name: &Key, payee: WalletId, nth: usize) -> Key {
-    derive(name, &if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
+/// The stem that a run of this `owner` tries if another run has taken `stem`.
+pub fn next_stem(stem: &Key, owner: Option<WalletId>) -> Key {
+    derive(stem, &format!("of{}", owner.map_or(0, WalletId::get)))
+}
+
+/// The first key of the payee's `nth` row, from 1.
+pub fn of_row(stem: &Key, payee: WalletId, nth: usize) -> Key {
+    derive(stem, &if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
 }
 
 /// A transfer that fails uses up its key, so each of a row's attempts, from 1, has its own.
@@ -17,8 +24,8 @@ pub fn of_attempt(first: &Key, attempt: u32) -> Key {
 }
 
 /// The key of a payer's `nth` hold, from 1.
-pub fn of_hold(name: &Key, nth: u32) -> Key {
-    derive(name, &format!("hold{nth}"))
+pub fn of_hold(stem: &Key, nth: u32) -> Key {
+    derive(stem, &format!("hold{nth}"))
 }
 
 /// Whether `id` is that of a hold of the run with this `name`, or of a later attempt at one of its `rows`.
@@ -69,5 +76,8 @@ mod tests {
              01890a5d-ac96-7885-b5da-4cc4e1204ce7",
         ];
         assert_eq!(keys, expected);
+        let stems =
+            [7, 0].map(|it| next_stem(&"jan".parse().unwrap(), WalletId::new(it)).to_string());
+        assert_eq!(stems, ["jan.of7", "jan.of0"]);
     }
 }

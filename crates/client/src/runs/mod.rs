@@ -150,10 +150,14 @@ impl Run {
         self.check_own_keys()
     }
 
+    fn has_own_keys(&self) -> bool {
+        self.rows.first().is_some_and(|row| row.key.is_some())
+    }
+
     fn check_own_keys(&self) -> Result<(), String> {
         let mut numbers = HashMap::new();
         for (number, row) in (1..).zip(&self.rows) {
-            if row.key.is_some() != self.rows[0].key.is_some() {
+            if row.key.is_some() != self.has_own_keys() {
                 return Err(format!("row {number}: give a key to every row or to none"));
             }
             if let Some(earlier) = row.own_id().and_then(|id| numbers.insert(id, number)) {

@@ -1,15 +1,18 @@
 //! Matches the wanted rows with the recorded ones, and finds out what has become of each.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tollgate_ledger::{
-    Amount, Kind, Reason, Reference, RunRow, Status, Tier, Transfer, TransferId, WalletId,
+    Amount, Key, Kind, Reason, Reference, RunId, RunRow, Status, Tier, Transfer, TransferId,
+    WalletId,
 };
 
 use super::{
-    Payment, RowReport, RowState, Run, keys,
+    Payment, RowReport, RowState, Run,
+    holds::{Holds, run_of},
+    keys,
     records::{Recorded, first_id},
-    requests::{ROWS_AT_ONCE, Requests, is_barred},
+    requests::{ROWS_AT_ONCE, Requests, is_barred, unless_hidden},
 };
 use crate::{Error, Outcome};
 
@@ -25,6 +28,8 @@ pub struct Line {
     pub failure: Option<Box<RowReport>>,
     /// What the attempts that were looked up have taken from holds.
     pub captured: u128,
+    /// The hold that the present attempt has drawn on.
+    hold: Option<TransferId>,
 }
 
 /// The rows that this call has paid in its earlier rounds.
@@ -51,7 +56,7 @@ pub fn gist(payment: &Transfer) -> Gist {
 impl Line {
     fn new(row: RunRow, is_new: bool) -> Self {
         let state = RowState::Due;
-        Self { row, state, is_new, failure: None, captured: 0 }
+        Self { row, state, is_new, failure: None, captured: 0, hold: None }
     }
 
     pub fn payer(&self) -> WalletId {
@@ -105,6 +110,7 @@ impl Line {
                 self.captured += u128::from(transfer.amount.0);
             }
             if status.reason().is_none() || !transfer.legs().is_empty() {
+                self.hold = transfer.captured_hold();
                 self.state = match gist(&transfer) == gist(&self.row.payment) {
                     true => RowState::Earlier(status),
                     false => RowState::KeyUsed(transfer.into()),
@@ -116,18 +122,59 @@ impl Line {
             self.go_to(self.row.attempt + 1);
         }
     }
+
+    /// The run of another owner whose row has used this one's key, by drawing on that run's `hold`.
+    fn taker(&self, hold: &Transfer, id: &RunId) -> Option<RunId> {
+        // Version 19's command recorded a like row of such a run as its own. To disown it could pay it twice.
+        let is_adopted =
+            !self.is_new && hold.run().is_none() && matches!(self.state, RowState::Earlier(_));
+        run_of(hold).filter(|it| it.owner != id.owner && !is_adopted)
+    }
 }
 
-/// The rows that the run has now, and what has become of each.
-pub async fn survey_recorded(
-    requests: Requests<'_>,
-    recorded: &Recorded<'_>,
-    paid: &Paid,
-) -> Result<Vec<Line>, Error> {
-    let rows = recorded.rows.values().filter(|row| !row.is_withdrawn);
-    let mut lines = Vec::from_iter(rows.map(|row| Line::new(row.clone(), false)));
-    requests.each(("checking", ROWS_AT_ONCE), &mut lines, |it| it.survey(requests, paid)).await?;
-    Ok(lines)
+/// Finds out what has become of the rows of one run.
+#[derive(Clone, Copy)]
+pub struct Surveyor<'a> {
+    pub requests: Requests<'a>,
+    pub id: &'a RunId,
+    pub paid: &'a Paid,
+    /// Whether a row goes on to its next key if another owner's run has taken one.
+    pub passes_taken: bool,
+}
+
+impl Surveyor<'_> {
+    async fn survey(self, mut lines: Vec<&mut Line>) -> Result<(), Error> {
+        let Self { requests, id, paid, passes_taken } = self;
+        while !lines.is_empty() {
+            let all = Vec::from_iter(lines.iter_mut().map(|it| &mut **it));
+            requests.each(("checking", ROWS_AT_ONCE), all, |it| it.survey(requests, paid)).await?;
+            let holds = HashSet::<_>::from_iter(lines.iter().filter_map(|it| it.hold.clone()));
+            let look_up =
+                |id: TransferId| async move { unless_hidden(requests.look_up(&id).await) };
+            let found = requests.each(("finding holds", ROWS_AT_ONCE), holds, look_up).await?;
+            let holds = found.into_iter().flatten().map(|it| (it.transfer.id.clone(), it.transfer));
+            let holds = HashMap::<_, _>::from_iter(holds);
+            lines.retain_mut(|line| {
+                let hold = line.hold.take().and_then(|it| holds.get(&it));
+                let Some(taker) = hold.and_then(|it| line.taker(it, id)) else { return false };
+                (line.state, line.captured) = (RowState::Taken(taker), 0);
+                if passes_taken {
+                    line.state = RowState::Due;
+                    line.go_to(line.row.attempt + 1);
+                }
+                passes_taken
+            });
+        }
+        Ok(())
+    }
+
+    /// The rows that the run has now, and what has become of each.
+    pub async fn survey_recorded(self, recorded: &Recorded<'_>) -> Result<Vec<Line>, Error> {
+        let rows = recorded.rows.values().filter(|row| !row.is_withdrawn);
+        let mut lines = Vec::from_iter(rows.map(|row| Line::new(row.clone(), false)));
+        self.survey(lines.iter_mut().collect()).await?;
+        Ok(lines)
+    }
 }
 
 impl Plan {
@@ -135,24 +182,43 @@ impl Plan {
         requests: Requests<'_>,
         run: &Run,
         recorded: &Recorded<'_>,
-        paid: &Paid,
+        (paid, holds): (&Paid, &BTreeMap<WalletId, Holds>),
     ) -> Result<Self, Error> {
-        let mut plan = Self::matching(run, survey_recorded(requests, recorded, paid).await?);
+        // A row's own key says which payment it is, whoever sends it.
+        let passes_taken = run.again && !run.has_own_keys();
+        let surveyor = Surveyor { requests, id: &run.id, paid, passes_taken };
+        let lines = surveyor.survey_recorded(recorded).await?;
+        let mut plan = Self::matching(run, lines, |payer| &holds[&payer].stem);
         let open = HashSet::<_>::from_iter(plan.to_cancel(recorded).into_iter().map(|it| it.id));
         for line in plan.lines.iter_mut().filter(|it| it.is_new) {
             if let Some(former) = recorded.rows.get(&first_id(&line.row)) {
                 line.go_to(former.attempt + u32::from(open.contains(&former.payment.id)));
             }
         }
-        let new = Vec::from_iter(plan.lines.iter_mut().filter(|it| it.is_new));
-        requests.each(("checking", ROWS_AT_ONCE), new, |it| it.survey(requests, paid)).await?;
+        surveyor.survey(plan.lines.iter_mut().filter(|it| it.is_new).collect()).await?;
         Ok(plan)
     }
 
+    /// The places of those rows of these payers that have been paid under keys whose stem is the run's name.
+    pub async fn paid_under_name(
+        requests: Requests<'_>,
+        run: &Run,
+        is_payer: impl Fn(WalletId) -> bool,
+    ) -> Result<Vec<usize>, Error> {
+        let lines = Self::matching(run, Vec::new(), |_| &run.id.name).lines.into_iter().enumerate();
+        let lines = Vec::from_iter(lines.filter(|(_, it)| is_payer(it.payer())));
+        let survey = |(place, mut line): (usize, Line)| async move {
+            line.survey(requests, &Paid::new()).await?;
+            Ok(line.state.is_debited().then_some(place))
+        };
+        let found = requests.each(("checking", ROWS_AT_ONCE), lines, survey).await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
     /// Pairs each wanted row with a `recorded` one if it can, and gives the others their first keys.
-    fn matching(run: &Run, recorded: Vec<Line>) -> Self {
+    fn matching<'a>(run: &Run, recorded: Vec<Line>, stem_of: impl Fn(WalletId) -> &'a Key) -> Self {
         let wanted = |row: &Payment| gist(&row.under(run.id.name.clone()));
-        let has_keys = run.rows.first().is_some_and(|row| row.key.is_some());
+        let has_keys = run.has_own_keys();
         let mut lines = vec![None; run.rows.len()];
 
         let rest = pair(
@@ -190,8 +256,8 @@ impl Plan {
         let wallets = |&place: &usize| (run.rows[place].from, run.rows[place].to);
         for places in new.chunk_by(|a, b| wallets(a) == wallets(b)) {
             let (wallet, payee) = wallets(&places[0]);
-            let ids =
-                (1..).map(|nth| TransferId { wallet, key: keys::of_row(&run.id.name, payee, nth) });
+            let ids = (1..)
+                .map(|nth| TransferId { wallet, key: keys::of_row(stem_of(wallet), payee, nth) });
             for (&place, id) in places.iter().zip(ids.filter(|id| !taken.contains(id))) {
                 let first_key = run.rows[place].key.clone().unwrap_or(id.key);
                 let payment = run.rows[place].under(first_key.clone());

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tollgate_ledger::{Amount, Key, Reason, Status, Transfer, WalletId};
+use tollgate_ledger::{Amount, Key, Reason, RunId, Status, Transfer, WalletId};
 use tollgate_wire::Refusal;
 
 use crate::{Effect, Error};
@@ -47,6 +47,8 @@ pub enum RowState {
     Cancelled,
     /// Its key has paid this other transfer.
     KeyUsed(Box<Transfer>),
+    /// Its key has paid a row of this run, which has another owner.
+    Taken(RunId),
     /// The run with this name has had a row with the same payee, amount and reference.
     Repeats(Key),
 }
@@ -58,12 +60,16 @@ pub enum Stop {
     Differs,
     /// A paid row has been changed or left out, or a row's key has paid something else.
     PaidRowDiffers,
+    /// Another owner's run has paid under some of the rows' own keys.
+    KeysTaken,
     /// The amendment is of a revision that is not the latest.
     StaleAmendment,
     /// There is no run to amend. Its name or its owner may be mistyped.
     NothingToAmend,
     /// Some rows may have been paid by other runs.
     Repeats,
+    /// This payer has paid for a run of the same name and another owner, which may be the same payroll.
+    Namesake(WalletId, RunId),
     /// Payments were made under this name that the ledger has no run for, and this payer's rows do not fit them.
     DiffersFromUnrecorded(WalletId),
     /// Some payees cannot take their rows.
@@ -118,7 +124,11 @@ impl RowState {
                 "unknown"
             }
             Self::Due | Self::Unanswered(_) | Self::Unpayable(_) => "unpaid",
-            Self::Unrecorded | Self::Moved(_) | Self::Cancelled | Self::KeyUsed(_) => "conflict",
+            Self::Unrecorded
+            | Self::Moved(_)
+            | Self::Cancelled
+            | Self::KeyUsed(_)
+            | Self::Taken(_) => "conflict",
             Self::Repeats(_) => "repeat",
         }
     }
@@ -140,6 +150,7 @@ impl RowState {
                 Some(payee) => format!("its key has paid {} to {payee}", other.amount),
                 None => "its key belongs to another kind of transfer".into(),
             },
+            Self::Taken(run) => format!("its key has paid a row of run {run}"),
             Self::Repeats(run) => format!("run {run} has the same payee, amount and reference"),
         })
     }
@@ -153,6 +164,10 @@ impl fmt::Display for Stop {
                 "a paid row cannot be changed or left out. Put it back as it was, and settle any \
                  difference separately",
             ),
+            Self::KeysTaken => f.write_str(
+                "a run of another owner has paid under some of these keys. If that is this payroll, \
+                 give the owner that it had. If these are new payments, give them other keys",
+            ),
             Self::StaleAmendment => {
                 f.write_str("the run has another revision than the one that this would amend")
             }
@@ -160,9 +175,14 @@ impl fmt::Display for Stop {
                 f.write_str("there is no run to amend with this name and this owner")
             }
             Self::Repeats => f.write_str("other runs may have paid some of these rows"),
+            Self::Namesake(payer, run) => write!(
+                f,
+                "another owner has paid under this name from wallet {payer}, in {}run {run}",
+                if run.owner.is_none() { "the cluster's own " } else { "" }
+            ),
             Self::DiffersFromUnrecorded(payer) => write!(
                 f,
-                "an earlier release or another owner has paid under this name, and the rows of \
+                "an earlier release has paid under this name, and the rows of \
                  wallet {payer} are not as they were then"
             ),
             Self::Unpayable => f.write_str("no more is paid until every row can be paid"),

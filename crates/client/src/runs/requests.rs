@@ -116,3 +116,13 @@ pub fn invalid(flaw: String) -> Error {
 pub fn refused(refusal: Refusal) -> Error {
     Error { kind: ErrorKind::Refused(refusal), effect: Effect::None }
 }
+
+/// A wallet that the token cannot read is another firm's, and what the retention has taken is not known.
+pub fn unless_hidden<T>(read: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(it) if is_barred(&it) || matches!(it.refusal(), Some(Refusal::OutOfRange(_))) => {
+            Ok(None)
+        }
+        read => read.map_err(without_effect),
+    }
+}

@@ -172,12 +172,12 @@ impl Run {
             Some(Stop::Unpayable | Stop::Unfunded { .. } | Stop::Barred) => {
                 (RunStatus::Declined, "")
             }
-            Some(Stop::PaidRowDiffers) => (RunStatus::Conflict, ""),
+            Some(Stop::PaidRowDiffers | Stop::KeysTaken) => (RunStatus::Conflict, ""),
             Some(Stop::NothingToAmend) => (RunStatus::Conflict, "; check `name` and `owner`"),
             Some(Stop::Differs | Stop::StaleAmendment) => {
                 (RunStatus::Conflict, "; to replace its unpaid rows, send its revision as `amend`")
             }
-            Some(Stop::Repeats | Stop::DiffersFromUnrecorded(_)) => {
+            Some(Stop::Repeats | Stop::Namesake(..) | Stop::DiffersFromUnrecorded(_)) => {
                 (RunStatus::Conflict, "; to pay all the same, send \"again\": true")
             }
         };

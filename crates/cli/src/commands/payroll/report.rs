@@ -119,11 +119,18 @@ fn advice(stop: &Stop) -> &'static str {
         Stop::Repeats => {
             ". To finish or correct a payroll, use its own --key. If these are new payments, add --again"
         }
+        Stop::Namesake(..) => {
+            ". If that is this payroll, give the --owner that it had. If these are new payments, add --again"
+        }
         Stop::DiffersFromUnrecorded(_) => {
             ". Run the file as it was first, and then correct it with --amend. If these are new payments, add --again"
         }
         Stop::Contended | Stop::Failed(_) => ". Run the same command again to finish",
-        Stop::PaidRowDiffers | Stop::Unpayable | Stop::Unfunded { .. } | Stop::Barred => "",
+        Stop::PaidRowDiffers
+        | Stop::KeysTaken
+        | Stop::Unpayable
+        | Stop::Unfunded { .. }
+        | Stop::Barred => "",
     }
 }
 

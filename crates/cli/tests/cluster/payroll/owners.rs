@@ -1,0 +1,92 @@
+//! A bureau pays the payrolls of several owners from one wallet, and they all have the same name.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tollgate_client::authorization;
+use tollgate_ledger::Amount;
+
+use super::{File, finals};
+use crate::harness::{Dev, Ran};
+
+/// Wallet 90 has 1,000, and three payees are open.
+struct Bureau(Dev);
+
+impl Bureau {
+    async fn new() -> Self {
+        let dev = Dev::start(2, 1).await;
+        dev.run("wallet open 90 900001-900003").await.says(0, "");
+        dev.run("issue --to 90 --amount 1000 --key funds").await.says(0, "");
+        Self(dev)
+    }
+
+    async fn pay(&self, text: &str, flags: &str) -> Ran {
+        self.0.run(&File::new().pay(text, &format!("--from 90 --key jan {flags}"))).await
+    }
+
+    /// What a command of version 19 leaves if it is killed before its first row.
+    async fn hold(&self, key: &str, sum: u64, owner: u64) {
+        let id = format!("90:{key}").parse().unwrap();
+        let label = format!("payroll run jan of {owner} #0123456789abcdef").parse().ok();
+        let hold = authorization(id, Amount(sum), Duration::from_secs(3_600)).with_reference(label);
+        self.0.client.authorize(hold).await.unwrap();
+    }
+
+    async fn held(&self) -> u64 {
+        self.0.balance("90".parse().unwrap()).await.held.0
+    }
+}
+
+#[tokio::test]
+async fn a_run_leaves_the_hold_of_another_owners_run_alone() {
+    let bureau = Bureau::new().await;
+    bureau.hold("jan.hold1", 900, 1).await;
+    bureau.pay("to,amount\n900001,101\n", "--owner 2").await.says(3, "insufficient_funds");
+    bureau.pay("to,amount\n900001,100\n", "--owner 2").await.says(0, "90:jan.of2.to900001");
+    assert_eq!(bureau.held().await, 900);
+    bureau.pay("to,amount\n900001,900\n", "--owner 1").await.says(0, "90:jan.to900001");
+    assert_eq!(finals(&bureau.0, 1).await, [1_000]);
+}
+
+#[tokio::test]
+async fn each_run_finds_its_own_hold_among_those_that_version_19_has_mixed() {
+    let bureau = Bureau::new().await;
+    bureau.hold("jan.hold1", 400, 1).await;
+    bureau.hold("jan.hold2", 600, 2).await;
+    bureau.pay("to,amount\n900001,400\n", "--owner 1").await.says(0, "paid now: 1 row");
+    assert_eq!(bureau.held().await, 600);
+    bureau.pay("to,amount\n900001,600\n", "--owner 2").await.says(0, "paid now: 1 row");
+    assert_eq!((finals(&bureau.0, 1).await, bureau.held().await), (vec![1_000], 0));
+}
+
+#[tokio::test]
+async fn a_row_that_two_owners_have_is_paid_for_each_but_only_when_told_to() {
+    let (bureau, text) = (Bureau::new().await, "to,amount\n900001,10\n900002,20\n");
+    bureau.pay(text, "--owner 1").await.says(0, "");
+    let other = text.replace("900002", "900003");
+    bureau.pay(&other, "--owner 2").await.says(3, "row 1  repeat").says(3, "run jan of wallet 1");
+    bureau.pay(&other, "--owner 2 --again").await.says(0, "paid now: 2 rows");
+    bureau.pay(&other, "--owner 2").await.says(0, "paid earlier: 2 rows");
+    bureau.pay(text, "--owner 1 --again").await.says(0, "paid earlier: 2 rows");
+    assert_eq!(finals(&bureau.0, 3).await, [20, 20, 20]);
+}
+
+#[tokio::test]
+async fn a_key_that_another_owners_run_has_paid_does_not_count_as_paid() {
+    let (bureau, text) = (Bureau::new().await, "key,to,amount\n1,900001,10\n");
+    bureau.pay(text, "--owner 1").await.says(0, "");
+    for flags in ["--owner 2", "--owner 2 --again"] {
+        bureau.pay(text, flags).await.says(3, "its key has paid a row of run jan of wallet 1");
+    }
+    assert_eq!(finals(&bureau.0, 1).await, [10]);
+}
+
+#[tokio::test]
+async fn runs_of_several_owners_that_begin_together_are_all_paid() {
+    let bureau = Bureau::new().await;
+    let pay = async |owner: u64| {
+        bureau.pay("to,amount\n900001,125\n", &format!("--owner {owner} --again")).await
+    };
+    join_all((1..=8).map(pay)).await.iter().for_each(|it| _ = it.says(0, "paid now: 1 row"));
+    assert_eq!((finals(&bureau.0, 1).await, bureau.held().await), (vec![1_000], 0));
+}
