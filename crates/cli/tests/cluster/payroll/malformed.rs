@@ -41,7 +41,7 @@ async fn sound_files_that_resemble_those_are_paid() {
     let files = [
         "to,amount\n1,10\n2,10\n",
         "to,amount\n1,10\n2,20\n3,30\n",
-        "to,amount,reference\n11,500,123\n12,600,124\n",
+        "to,amount,reference\n11,5000,123\n12,600,1240\n",
         "to,amount,reference\n11,900,May\n12,1,\"200\"\n13,5000,20270\n",
         "to;amount;reference\n11;900;May\n12;1;200\n",
     ];
@@ -74,7 +74,7 @@ async fn nor_do_labelled_sums_of_one_payer_stale_ones_or_a_shift_at_the_last_col
 async fn a_sparse_column_or_a_date_is_no_shift_and_a_control_total_overrules_a_suspicion() {
     let (dev, file) = (firm().await, File::new());
     for (number, (text, flags)) in [
-        ("to,amount,hours\n11,2500,40\n12,3100,\n", ""),
+        ("to,amount,hours\n11,2500,40\n12,3100,\n", "--total 5600"),
         ("to,amount,left\n11,2500,\n12,3100,31.01.2027\n", ""),
         ("to,amount,reference\n11,2500,01.2027\n12,3100,Bonus\n", ""),
         ("name,team,to,amount,reference\nA,1,11,9,4711\nB,2,12,8,4712\nC,HQ,13,7,4713\n", ""),
@@ -104,5 +104,7 @@ async fn an_amount_with_a_comma_is_refused_among_numeric_references() {
     let numbered =
         String::from_iter((1..=999).map(|row| format!("{row},{},{row}\n", 1 + row % 90)));
     let text = format!("to,amount,reference\n{}", numbered.replace("\n90,1,90\n", "\n"));
-    dev.run(&file.pay(&text, "--from 90 --key jan")).await.says(0, "paid now");
+    let total = (1..=999).map(|row| 1 + row % 90).sum::<u64>() - 1;
+    let flags = format!("--from 90 --key jan --total {total}");
+    dev.run(&file.pay(&text, &flags)).await.says(0, "paid now");
 }
