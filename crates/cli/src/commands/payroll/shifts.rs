@@ -1,5 +1,5 @@
 //! Finds a row whose cells have shifted although it has as many as the header, as when a stray comma
-//! makes up for a last cell that was left out. Only the other rows can show that.
+//! makes up for a last cell that was left out.
 
 use std::collections::BTreeMap;
 
@@ -15,39 +15,24 @@ pub struct Shifts {
     rows: usize,
     /// For each shape, how many rows have it, and the first of them.
     shapes: BTreeMap<Shape, (usize, usize)>,
-    /// The rows whose amount may run on into the next cell.
-    run_on: Vec<RunOn>,
-    /// Of the other rows, the least amount, and the least number after it.
-    least_amount: Option<u64>,
-    least_next: Option<u64>,
-    is_reference_next: bool,
-    /// Whether the column after the amount is the reference, or has text. Any other may just be sparse.
-    is_text_next: bool,
+    /// The places of the wallets' columns that come after the amount.
+    later_wallets: Vec<usize>,
+    /// The first row whose amount may run on into the next cell, as `1,200` and `12,50` may, and that text.
+    run_on: Option<(usize, String)>,
     /// The first row of each shape that has a space after a comma, as a name like `Cy, Jr` does.
     spaced: BTreeMap<Shape, usize>,
-}
-
-/// Two cells that may be one amount, as `1,200` and `12,50` may.
-struct RunOn {
-    row: usize,
-    text: String,
-    amount: Option<u64>,
-    next: Option<u64>,
 }
 
 impl Shifts {
     pub fn new(columns: &[String]) -> Self {
         let amount = columns.iter().position(|it| it == "amount").expect("it is required");
-        let is_reference_next = columns.get(amount + 1).is_some_and(|it| it == "reference");
+        let is_wallet = |&place: &usize| ["from", "to"].contains(&columns[place].as_str());
         Self {
             amount,
             rows: 0,
             shapes: BTreeMap::new(),
-            run_on: Vec::new(),
-            least_amount: None,
-            least_next: None,
-            is_reference_next,
-            is_text_next: is_reference_next,
+            later_wallets: (amount..columns.len()).filter(is_wallet).collect(),
+            run_on: None,
             spaced: BTreeMap::new(),
         }
     }
@@ -64,30 +49,29 @@ impl Shifts {
         {
             self.spaced.entry(shape.clone()).or_insert(self.rows);
         }
+        // If two cells are one, each later cell belongs to the column before its own.
+        let keeps_wallets = self.later_wallets.iter().all(|it| shape.get(it + 1) == Some(&true));
+        if self.run_on.is_none() && keeps_wallets {
+            self.run_on = self.run_on_of(row).map(|text| (self.rows, text));
+        }
         self.shapes.entry(shape).or_insert((0, self.rows)).0 += 1;
-        let (amount, next) = (row.text("amount"), row.cells().nth(self.amount + 1).unwrap_or(""));
+    }
+
+    /// The amount and the next cell, if they are written as one number with a comma would be.
+    fn run_on_of(&self, row: Row) -> Option<String> {
+        let (amount, next) = (row.text("amount"), row.cells().nth(self.amount + 1)?);
         let is_group = next.find('.').unwrap_or(next.len()) == 3 && next.matches('.').count() <= 1;
         let is_cents = next.len() == 2 && !next.contains('.');
         let runs_on = is_number(next) && (is_cents || is_group && amount.len() <= 3);
-        self.is_text_next |= !next.is_empty() && !is_number(next);
-        let text = runs_on.then(|| format!("{amount},{next}")).filter(|it| source.contains(it));
-        let (amount, next) = (amount.parse().ok(), next.parse().ok());
-        if let Some(text) = text {
-            self.run_on.push(RunOn { row: self.rows, text, amount, next });
-        } else {
-            self.least_amount = self.least_amount.into_iter().chain(amount).min();
-            self.least_next = self.least_next.into_iter().chain(next).min();
-        }
+        runs_on.then(|| format!("{amount},{next}")).filter(|it| row.source().contains(it))
     }
 
     /// Call this once all rows are added.
     pub fn check(&self) -> Result<()> {
-        let is_sparse = self.shapes.keys().any(|shape| shape.get(self.amount + 1) == Some(&false));
-        let is_suspect = |it: &&RunOn| self.is_text_next && is_sparse || self.stands_out(it);
-        if let Some(RunOn { row, text, .. }) = self.run_on.iter().find(is_suspect) {
+        if let Some((row, text)) = &self.run_on {
             bail!(
                 "row {row} has {text}, which may be one amount or two cells; write an amount in \
-                 plain digits, or give the file's sum as --total"
+                 plain digits. If they are two cells, give the file's sum as --total"
             );
         }
         let Some((usual, _)) = self.shapes.iter().max_by_key(|(_, (rows, _))| rows) else {
@@ -110,16 +94,6 @@ impl Shifts {
             }
         }
         Ok(())
-    }
-
-    /// Whether, as two cells, its amount or its reference is far smaller than any that is beyond doubt.
-    fn stands_out(&self, it: &RunOn) -> bool {
-        let is_below = |number: Option<u64>, least: Option<u64>, times| {
-            number.zip(least).is_some_and(|(number, least)| number < least / times)
-        };
-        let has_thousands = it.text.split(',').nth(1).is_some_and(|next| next.len() > 2);
-        has_thousands && is_below(it.amount, self.least_amount, 100)
-            || self.is_reference_next && is_below(it.next, self.least_next, 4)
     }
 
     /// Where the numbers around the amount begin and end.

@@ -108,3 +108,25 @@ async fn an_amount_with_a_comma_is_refused_among_numeric_references() {
     let flags = format!("--from 90 --key jan --total {total}");
     dev.run(&file.pay(&text, &flags)).await.says(0, "paid now");
 }
+
+#[tokio::test]
+async fn a_row_that_can_be_read_in_two_ways_needs_a_total_although_no_row_looks_odd() {
+    let (dev, file) = (firm().await, File::new());
+    for (number, (text, total)) in [
+        ("to,amount,reference\n11,1,200\n", 1),
+        ("to,amount,reference\n11,1,200\n12,2,500\n", 3),
+        ("to,amount,hours\n11,1250,50\n12,1300,25\n", 2_550),
+        ("amount,to,reference\n1,200,11\n", 1),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let line = file.pay(text, &format!("--from 90 --key month-{number} --again"));
+        dev.run(&line).await.says(1, "row 1 has 1");
+        dev.run(&format!("{line} --total {total}")).await.says(0, "paid now");
+    }
+    // As one amount, these would leave their rows without a payee.
+    for (name, text) in [("a", "amount,to\n5,200\n"), ("b", "amount,to,reference\n6,200,May\n")] {
+        dev.run(&file.pay(text, &format!("--from 90 --key {name}"))).await.says(0, "paid now");
+    }
+}
