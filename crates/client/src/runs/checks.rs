@@ -118,7 +118,8 @@ impl Plan {
         recorded: &Recorded<'_>,
         counts: fn(&Repeat) -> bool,
     ) -> Result<Option<Stop>, Error> {
-        let new = Vec::from_iter(self.lines.iter_mut().filter(|it| it.is_new && it.is_due()));
+        let is_unsent = |it: &Line| matches!(it.state, RowState::Due | RowState::Unpayable(_));
+        let new = Vec::from_iter(self.lines.iter_mut().filter(|it| it.is_new && is_unsent(it)));
         let rows = Vec::from_iter(new.iter().map(|it| it.row.clone()));
         let mut stop = None;
         for (line, other) in new.into_iter().zip(recorded.find_repeats(&rows).await?) {

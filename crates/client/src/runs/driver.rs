@@ -149,21 +149,29 @@ impl<'a> Driver<'a> {
         if let Some(stop) =
             stop.or_else(|| self.plan.check_funds(&wallets, &self.holds).filter(lasts))
         {
-            return Ok(Round::Stopped(stop));
+            return self.decline(stop).await;
         } else if barred.is_some() && !self.plan.sums().is_empty() {
             return Ok(Round::Stopped(Stop::Barred));
         } else if barred.is_some() || self.run.dry_run {
             return Ok(Round::Finished);
         }
         // Another call pays nothing while it surveys and records, which takes it about as long as this one.
-        if let Some(end) = self.secure(QUIET + 4 * began.elapsed()).await? {
-            return Ok(end);
+        match self.secure(QUIET + 4 * began.elapsed()).await? {
+            Some(Round::Stopped(stop)) => return self.decline(stop).await,
+            Some(end) => return Ok(end),
+            None => {}
         }
-        if let Some(end) = self.record().await? {
-            return Ok(end);
+        match self.record().await? {
+            Some(end) => Ok(end),
+            None => self.pay().await,
         }
-        self.amends = None;
-        self.pay().await
+    }
+
+    /// An amendment is recorded although it cannot be paid yet, or an earlier call could pay the rows that it replaces.
+    async fn decline(&mut self, stop: Stop) -> Result<Round, Error> {
+        let is_amendment = !self.run.dry_run && self.amends == Some(self.recorded.revision);
+        let end = if is_amendment { self.record().await? } else { None };
+        Ok(end.unwrap_or(Round::Stopped(stop)))
     }
 
     async fn survey_holds(&mut self) -> Result<(), Error> {
@@ -252,6 +260,7 @@ impl<'a> Driver<'a> {
         let (requests, changes) = (self.requests, self.plan.changes(&self.recorded));
         // An amendment that changes nothing takes a revision too, which no earlier request can then take.
         if changes.is_empty() && self.amends != Some(self.recorded.revision) {
+            self.amends = None;
             return Ok(None);
         }
         let draft = self.recorded.store(changes).await?;
@@ -264,6 +273,7 @@ impl<'a> Driver<'a> {
         let open = self.plan.to_cancel(&self.recorded);
         let failed = requests.each(("cancelling", ROWS_AT_ONCE), open, |it| cancel(requests, it));
         let is_recorded = !failed.await?.contains(&false) && self.recorded.commit(draft).await?;
+        self.amends.take_if(|_| is_recorded);
         Ok((!is_recorded).then_some(Round::Overtaken))
     }
 

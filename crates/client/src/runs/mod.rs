@@ -69,8 +69,8 @@ pub struct Run {
     pub total: Option<u128>,
     /// Whether it only checks and reports.
     pub dry_run: bool,
-    /// Lets these rows replace the unpaid ones that the ledger has recorded. Once that is done, no earlier
-    /// call can pay any others.
+    /// Lets these rows replace the unpaid ones that the ledger has recorded. They do so even if they cannot
+    /// be paid yet, and no earlier call can then pay any others.
     pub amend: Option<Amend>,
     /// Whether to pay rows although another of the owner's runs has had their like.
     pub again: bool,

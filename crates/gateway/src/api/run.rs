@@ -36,7 +36,8 @@ pub struct RunRequest {
     /// Checks and reports, and changes nothing.
     pub dry_run: Option<bool>,
     /// The `revision` whose unpaid rows these replace. They must still have every row that is paid.
-    /// To give up a run that was declined, send no rows. No delayed request can then pay it.
+    /// After any answer with 200, even `declined`, no earlier request can pay other rows. So to give up
+    /// a run that has paid nobody, send no rows.
     pub amend: Option<u32>,
     /// Pays rows although another of the owner's runs has had their payee, amount and reference.
     pub again: Option<bool>,

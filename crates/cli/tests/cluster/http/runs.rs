@@ -126,7 +126,7 @@ async fn an_amendment_fences_every_earlier_request_although_it_changes_nothing()
         http.post("/v1/issues", json!({"key": key, "to": 1, "amount": 100})).await.ok();
     };
     for (key, delayed, revision) in
-        [("a", run(&[(2, 101)], json!({})), 0), ("b", run(&[(2, 201)], json!({"amend": 1})), 1)]
+        [("a", run(&[(2, 101)], json!({})), 0), ("b", run(&[(2, 201)], json!({"amend": 1})), 2)]
     {
         has(&pay(&delayed).await.ok(), json!({"status": "declined", "revision": revision}));
         for _ in 0..2 {
@@ -136,7 +136,7 @@ async fn an_amendment_fences_every_earlier_request_although_it_changes_nothing()
         fund(key).await;
         pay(&delayed).await.problem(409, "conflict");
     }
-    has(&http.get("/v1/runs/jan?owner=1").await.ok(), json!({"revision": 2, "rows": []}));
+    has(&http.get("/v1/runs/jan?owner=1").await.ok(), json!({"revision": 3, "rows": []}));
     has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 300, "held": 0}));
 }
 
@@ -160,4 +160,22 @@ async fn a_run_does_not_grow_too_large_by_being_sent_again() {
         .with("authorization", format!("Bearer {}", dev.root_token().unwrap().expose()));
     assert_eq!(http.post("/v1/runs", body).await.ok()["status"], "completed");
     assert_eq!(http.get(&format!("/v1/runs/jan?owner={from}")).await.ok()["status"], "completed");
+}
+
+#[tokio::test]
+async fn an_amendment_that_is_declined_fences_too_and_is_paid_when_it_is_sent_again() {
+    let (_dev, http) = firm().await;
+    let pay = async |rows, more| http.post("/v1/runs", run(rows, more)).await;
+    let (first, mistyped, last) = (&[(2, 150)][..], &[(9, 120)][..], &[(3, 120)][..]);
+    has(&pay(first, json!({})).await.ok(), json!({"status": "declined", "revision": 0}));
+    for (rows, amend) in [(mistyped, 0), (last, 1)] {
+        let answer = pay(rows, json!({"amend": amend})).await.ok();
+        has(&answer, json!({"status": "declined", "revision": amend + 1}));
+    }
+    http.post("/v1/issues", json!({"key": "more", "to": 1, "amount": 100})).await.ok();
+    http.post("/v1/wallets", json!({"id": 9})).await.ok();
+    pay(first, json!({})).await.problem(409, "conflict");
+    pay(mistyped, json!({"amend": 0})).await.problem(409, "conflict");
+    assert_eq!(pay(last, json!({"amend": 1})).await.ok()["status"], "completed");
+    has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 80, "held": 0}));
 }
