@@ -84,7 +84,7 @@ class Run:
 
     @classmethod
     def of_conflict(cls, error: TollgateError) -> Run | None:
-        """The run that `error` tells of: what differs in a `conflict`, or what is still in doubt."""
+        """The run that `error` tells of: what differs in a `conflict`, or what is in doubt."""
         run = error.problem.get("run")
         return cls.from_json(run) if run else None
 
