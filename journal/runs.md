@@ -28,7 +28,7 @@ A run is an owner and a name. It is a series of write-once records in the histor
 
 ## The retention
 
-The index drops keys by their dates, and takes no undated ones once it has begun to forget. A run's records are indexed under its name's date, so they all expire together with its rows' keys. A row's likeness has no date that a reader could know. It is filed under the time rounded down to a power of two of at most half the retention, and a reader tries the first four multiples of every step above the horizon, about forty dates. At first it tried only the present step's, and missed rows once the retention had been raised. Rounding up would have kept it for the whole retention, but an index entry would then outlive its event, and one ID could be filed twice.
+The index drops keys by their dates, and takes no undated ones once it has begun to forget. A run's records are indexed under its name's date, so they all expire together with its rows' keys. A row's likeness has no date that a reader could know. It is filed under the time rounded down to a power of two of at most half the retention, and a reader tries the first four multiples of every step above the horizon, about forty dates. At first it tried only the present step's, and missed rows once the retention had been raised. Rounding up would have kept it for the whole retention, but an index entry would then outlive its event, and one ID could be filed twice. Version 20 [replaced those dates](bugs/bug-527-repeat-forgotten-with-the-horizon.md).
 
 ## Recovery
 
