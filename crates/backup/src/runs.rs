@@ -16,12 +16,14 @@ use crate::take::{after, fetch_page};
 
 /// Follows one shard's events, and tells which run each payment is a row of.
 #[derive(Default)]
-pub(crate) struct RunHolds(HashMap<TransferId, RunId>);
+pub(crate) struct RunHolds(HashMap<TransferId, (RunId, Transfer)>);
 
 impl RunHolds {
-    pub fn paid_row<'a>(&mut self, event: &'a Event) -> Option<(&RunId, &'a Transfer)> {
+    /// If the event pays a row: its run and its hold, and that payment.
+    pub fn paid_row<'a>(&mut self, event: &'a Event) -> Option<(&(RunId, Transfer), &'a Transfer)> {
         if let Fact::Transfer { transfer, step: Step::Held(_), .. } = &event.fact {
-            self.0.extend(run_of(transfer).map(|run| (transfer.id.clone(), run)));
+            self.0
+                .extend(run_of(transfer).map(|run| (transfer.id.clone(), (run, transfer.clone()))));
         }
         let (hold, payment) = capture(event)?;
         Some((self.0.get(&hold)?, payment))
@@ -51,7 +53,7 @@ pub(crate) struct Rows {
 
 impl Rows {
     pub fn note(&mut self, event: &Event) {
-        self.paid.extend(self.holds.paid_row(event).map(|(run, it)| row_hash(run, it)));
+        self.paid.extend(self.holds.paid_row(event).map(|((run, _), it)| row_hash(run, it)));
         let Fact::Run(fact) = &event.fact else { return };
         match &fact.entry {
             RunEntry::Page { draft, .. } => self.draft = *draft,
@@ -108,7 +110,8 @@ pub(crate) async fn is_torn(
             return Ok(true);
         }
     }
-    Ok(client.runs_of_holds(holds).await?.values().any(|run| revised.contains(run)))
+    let holds = client.holds_of_runs(holds).await?;
+    Ok(holds.values().filter_map(run_of).any(|run| revised.contains(&run)))
 }
 
 /// Visits the events after the first number, through the second. Gives false if the shard no longer has them.

@@ -36,10 +36,15 @@ pub(crate) struct Bounded {
     pub version: u64,
     /// The part of its stored balance that is not its own. That is at least its overdraft.
     pub credit: Amount,
-    /// The most that a recovered payment may make it owe. That is at least the most credit that it has ever had.
+    /// At least the most credit that it has ever had, which limits what a recovery lends it.
+    /// It is [`Self::UNFUNDED`] once the last run of a recovery has put the wallet into debt.
     pub recoverable: Amount,
     /// The wallet's, since credit counts against the supply limit of that asset.
     pub asset: Asset,
+}
+
+impl Bounded {
+    pub const UNFUNDED: Amount = Amount(u64::MAX);
 }
 
 impl Transfer {

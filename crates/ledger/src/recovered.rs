@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Archive, Asset, Attempt, Books, Breach, Event, HoldEnd, Mark, MemoryArchive, Op, Reason,
-    Receipt, ShardId, Status, Step, Tally, Transfer, TransferId, WalletId, books::SHORT,
+    Amount, Archive, Asset, Attempt, Books, Breach, Event, HoldEnd, Mark, MemoryArchive, Op,
+    Reason, Receipt, ShardId, Status, Step, Tally, Transfer, TransferId, WalletId, books::SHORT,
+    rules,
 };
 
 /// The parts of one transfer with their last steps, and its tally if it is a refund.
@@ -15,7 +16,7 @@ pub type Decision = (Vec<(Transfer, Step)>, Option<Tally>);
 
 type Parts = [(Transfer, Step)];
 
-/// One outcome, for the shard that it belongs to.
+/// One outcome, or another step of a recovery, for the shard that it belongs to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Recovered {
     Opened(WalletId, Asset),
@@ -34,6 +35,16 @@ pub enum Recovered {
     Group(Vec<Decision>),
     /// With the event's time, which becomes the version of the wallet's [bounds](Books::bounds).
     Bounded(WalletId, crate::Bounds, u64),
+    /// The last run has begun, on the input with this hash. The shard refuses any other hash from then on.
+    LastRun(u64),
+    /// The outcomes that follow it in the request stand, although what they rest on is lost. A payer who is
+    /// short goes into debt, a capture needs no hold, and a local leg with no known end goes by how its payee stands.
+    Lending,
+    /// Nobody has recorded the end of the receipt in doubt with this source and sequence number. It is to end by
+    /// how its payee stands. Only the leader keeps this.
+    Unrecorded(ShardId, u64),
+    /// Asks for the next page of [`Fit::Debts`], after this wallet.
+    Debts(Option<WalletId>),
 }
 
 /// How an outcome fits the books.
@@ -49,6 +60,8 @@ pub enum Fit {
     /// The payer lacks money, which may be on its way.
     Short,
     Refused(String),
+    /// The wallets that [`Recovered::Lending`] has left below their floors, in order, and by how much.
+    Debts(Vec<(WalletId, Amount)>),
 }
 
 impl Recovered {
@@ -59,30 +72,44 @@ impl Recovered {
         one.into_iter().chain(all.iter().map(|(parts, tally)| (&parts[..], *tally)))
     }
 
-    /// What [`decisions`](Self::decisions) gives, with tallies that can be changed.
-    pub fn decisions_mut(&mut self) -> Vec<(&Parts, &mut Option<Tally>)> {
+    /// What [`decisions`](Self::decisions) gives, in a form that can be changed.
+    pub fn decisions_mut(&mut self) -> Vec<(&mut Parts, &mut Option<Tally>)> {
         match self {
             Self::Decided(parts, tally) => vec![(parts, tally)],
             Self::Group(members) => {
-                members.iter_mut().map(|(parts, it)| (&parts[..], it)).collect()
+                members.iter_mut().map(|(parts, it)| (&mut parts[..], it)).collect()
             }
             Self::Opened(..)
             | Self::Closed(_)
             | Self::Frozen(..)
             | Self::Bounded(..)
             | Self::Released(..)
-            | Self::Arrived(..) => Vec::new(),
+            | Self::Arrived(..)
+            | Self::LastRun(_)
+            | Self::Lending
+            | Self::Unrecorded(..)
+            | Self::Debts(_) => Vec::new(),
         }
     }
 
-    /// The holds that it grants, draws on or ends. What concerns one hold must keep its order.
-    pub fn holds(&self) -> Vec<TransferId> {
-        if let Self::Released(id, _) = self {
-            return vec![id.clone()];
+    /// The receipt in doubt that a leader is to let through on this word alone, by source and sequence number, and
+    /// whether it is known to have been credited.
+    pub fn frees(&self) -> Option<((ShardId, u64), bool)> {
+        if let Self::Arrived(source, sequence, None) | Self::Unrecorded(source, sequence) = *self {
+            return Some(((source, sequence), matches!(self, Self::Arrived(..))));
         }
-        let holds = |it: &Transfer| [it.is_hold().then(|| it.id.clone()), it.drawn_hold()];
-        let transfers = self.decisions().filter_map(|(parts, _)| parts.first());
-        transfers.flat_map(|(it, _)| holds(it)).flatten().collect()
+        None
+    }
+
+    /// The version that a shard needs for it.
+    pub fn version(&self) -> crate::Version {
+        let is_of_last_run = matches!(
+            self,
+            Self::LastRun(_) | Self::Lending | Self::Unrecorded(..) | Self::Debts(_)
+        );
+        let parts = self.decisions().flat_map(|(parts, _)| parts);
+        let least = if is_of_last_run { crate::VERSION_20 } else { crate::VERSION_19 };
+        parts.map(|(it, _)| it.version()).fold(least, Ord::max)
     }
 
     /// Roughly what it costs to apply, in transfers' worth.
@@ -117,8 +144,8 @@ impl Receipt {
 
 impl Books {
     /// Tries `outcomes` on a copy of the books that has applied the uncommitted ops `ahead`. Each says whether
-    /// it may be applied, or is only checked. Gives the op to propose, and their fits. Those end early after an
-    /// outcome that later ones must not pass.
+    /// it may be applied, or is only checked. Gives the op to propose, and their fits. Those end early where an
+    /// outcome would be applied after one that does not fit.
     pub fn rehearse<'a>(
         &self,
         ahead: impl Iterator<Item = &'a Op>,
@@ -131,24 +158,29 @@ impl Books {
         }
         books.recover(&[], archive)?;
         let (mut applied, mut fits) = (Vec::new(), Vec::new());
+        let (mut lends, mut has_misfit) = (false, false);
         for (mut outcome, may_apply) in outcomes {
+            if has_misfit && may_apply && !planted::bug("recovery-passes-a-misfit") {
+                break;
+            }
             books.count_on(&mut outcome, archive);
             let fit = match books.compare(&outcome, may_apply, archive) {
                 Some(fit) => fit,
                 None if !may_apply => refused("the restored cluster should have it, and does not"),
-                None => match books.recover(std::slice::from_ref(&outcome), archive) {
-                    Ok(()) => Fit::Applied,
-                    Err(SHORT) => Fit::Short,
-                    Err(Breach(why)) => refused(why),
-                },
+                None => {
+                    if lends {
+                        books.end_local_legs(&mut outcome);
+                    }
+                    match books.recover_one(&outcome, &mut lends, archive) {
+                        Ok(()) => Fit::Applied,
+                        Err(SHORT) => Fit::Short,
+                        Err(Breach(why)) => refused(why),
+                    }
+                }
             };
-            let is_last = fit == Fit::Short
-                || (matches!(fit, Fit::Refused(_)) && !outcome.holds().is_empty());
+            has_misfit |= matches!(fit, Fit::Short | Fit::Refused(_));
             applied.extend((fit == Fit::Applied).then_some(outcome));
             fits.push(fit);
-            if is_last {
-                break;
-            }
         }
         Ok((Op::Recover(applied), fits))
     }
@@ -168,6 +200,24 @@ impl Books {
             tally.number = last.map_or(0, |it| it.number) + 1;
             let left = last.map_or(tally.refundable, |it| it.refundable.beyond(refund.amount));
             tally.refundable = tally.refundable.min(left);
+        }
+    }
+
+    /// Gives an end to each leg that was on its way between two halves of this shard, by how its payee stands.
+    fn end_local_legs(&self, outcome: &mut Recovered) {
+        let mut paid = std::collections::BTreeMap::new();
+        for (part, step) in outcome.decisions_mut().into_iter().flat_map(|(parts, _)| parts) {
+            let Some(payee) = part.payee().filter(|&it| self.remote(it).is_none()) else {
+                continue;
+            };
+            let paid = paid.entry(payee).or_insert(0);
+            if matches!(step, Step::Debited(_)) {
+                let is_full = rules::lacks_room(self, part, payee, *paid);
+                let reason = rules::View::standing(self, payee).unpayable(part.asset());
+                let reason = reason.or(is_full.then_some(Reason::PayeeLimit));
+                *step = reason.map_or(Step::Completed, Step::Refunded);
+            }
+            *paid += if *step == Step::Completed { i128::from(part.amount.0) } else { 0 };
         }
     }
 
@@ -221,6 +271,13 @@ impl Books {
                 let is_noted = self.front.known_returns.contains_key(&(source, sequence));
                 (returned.is_none() || is_noted || sequence <= received).then_some(Fit::Present)
             }
+            Recovered::LastRun(input) => match self.overrides().get(Self::LAST_RUN) {
+                Some(&known) if known != input => Some(refused("the last run has had other input")),
+                known => (known.is_some() || !is_new).then_some(Fit::Present),
+            },
+            Recovered::Lending => None,
+            Recovered::Unrecorded(..) => Some(Fit::Present),
+            Recovered::Debts(after) => Some(Fit::Debts(self.debts_from_recovery(after))),
         }
     }
 

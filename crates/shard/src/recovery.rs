@@ -3,7 +3,7 @@
 //! Speculation knows nothing of those outcomes. So they are proposed only while it has nothing tentative, and
 //! until they have committed the leader accepts no other change, and no receipt.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tollgate_ledger::{Books, Fit, Receipt, Recovered, ShardId, Term};
 use tollgate_wire::{RECOVERY_WORK_MAX, Refusal, Reply};
@@ -24,8 +24,9 @@ pub(crate) struct Recovery {
     /// By source: receipts that wait, with the term that brought each. A channel keeps its order, so all
     /// wait behind one in doubt. None of these is empty.
     held: BTreeMap<ShardId, VecDeque<(Term, Receipt)>>,
-    /// The receipts in doubt that are to be credited. A later leader is told again.
-    credited: BTreeSet<(ShardId, u64)>,
+    /// The receipts in doubt that need wait no longer, and whether each is known to have been credited. The others
+    /// end by how their payees stand. A later leader is told again.
+    freed: BTreeMap<(ShardId, u64), bool>,
 }
 
 impl Recovery {
@@ -57,7 +58,8 @@ impl Recovery {
     /// Only the leader has been told that a receipt in doubt was credited, so its op must say so.
     #[inline]
     fn labelled(&self, source: ShardId, mut receipt: Receipt) -> Receipt {
-        if receipt.is_in_doubt() && self.credited.contains(&(source, receipt.head.sequence)) {
+        if receipt.is_in_doubt() && self.freed.get(&(source, receipt.head.sequence)) == Some(&true)
+        {
             receipt.mark_recovered();
         }
         receipt
@@ -69,7 +71,7 @@ impl Recovery {
             || (receipt.is_in_doubt()
                 && books.is_recovering()
                 && books.known_return(source, receipt).is_none()
-                && !self.credited.contains(&(source, receipt.head.sequence)))
+                && !self.freed.contains_key(&(source, receipt.head.sequence)))
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
@@ -96,13 +98,10 @@ impl Commons {
         // A steady flow of these requests must not keep receipts out.
         self.release_receipts(cx);
         self.act_for(cx.now, caller);
-        let credited = Vec::from_iter(outcomes.iter().filter_map(|(it, _)| {
-            let Recovered::Arrived(source, sequence, None) = *it else { return None };
-            Some((source, sequence))
-        }));
+        let freed = Vec::from_iter(outcomes.iter().filter_map(|(it, _)| it.frees()));
         let rehearsed = cx.books.rehearse(self.proposer.uncommitted(), outcomes, cx.archive);
         let (op, fits) = rehearsed.map_err(|why| Refusal::Invalid(why.to_string()))?;
-        self.recovery.credited.extend(credited);
+        self.recovery.freed.extend(freed);
         self.recovery.pending = Some((permit, fits));
         self.proposer.push_urgent(op);
         Ok(())
@@ -120,6 +119,11 @@ impl Commons {
             reply.in_doubt += receipts.clone().filter(|it| it.is_in_doubt()).count() as u64;
             reply.escrow.push(receipts.take(share).cloned().collect());
         }
+        // Their source may not list them, since it drops no receipt while a return waits behind a doubt.
+        let held = self.recovery.held.values().map(|it| it.iter().map(|(_, receipt)| receipt));
+        let doubts =
+            held.map(|it| Vec::from_iter(it.take(share).filter(|it| it.is_in_doubt()).cloned()));
+        reply.escrow.extend(doubts.filter(|it| !it.is_empty()));
         cx.answer(permit.caller, Ok(Reply::Recovery(reply.into())));
     }
 
@@ -133,7 +137,7 @@ impl Commons {
                 receipts.pop_front_if(|(_, it)| !self.recovery.must_wait(cx.books, source, it))
             {
                 let receipt = self.recovery.labelled(source, receipt);
-                self.recovery.credited.remove(&(source, receipt.head.sequence));
+                self.recovery.freed.remove(&(source, receipt.head.sequence));
                 self.speculate(cx.now, |it, _| {
                     it.credit(cx.now, cx.books, (source, term), receipt)
                 });

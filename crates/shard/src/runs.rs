@@ -77,7 +77,12 @@ impl Runs {
             return Err(Refusal::Invalid(format!("run {run} lacks the revision before {number}")));
         }
         let id = run.index_id(record.slot());
-        transfers.key_rules().check_new(cx.books, cx.archive, &id)?;
+        // A recovery holds the horizon still, and the lost cluster may have had no retention yet.
+        if !(is_recovery && cx.books.is_recovering()) {
+            transfers.key_rules().check_new(cx.books, cx.archive, &id)?;
+        } else if cx.books.horizon().bars(&id) {
+            return Err(Refusal::Expired);
+        }
         // Any other writer has just been told that each page is stored.
         if let RunRecord::Revision { number, draft, pages } = record
             && is_recovery

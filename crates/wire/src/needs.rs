@@ -151,7 +151,10 @@ impl Request {
             Self::Checkpoint(_) => {
                 Needs::new(Some(Scope::Audit), Reach::ReadAll, Confirmed(Budget::Audit))
             }
-            Self::Recover(_) => admin(Log),
+            Self::Recover(outcomes) => {
+                let versions = outcomes.iter().map(|(it, _)| it.version());
+                Needs { version: versions.max().unwrap_or(0), ..admin(Log) }
+            }
             Self::Reshard(_) => {
                 let gate = Confirmed(Budget::ClusterFile);
                 admin(gate).asked_twice()

@@ -12,7 +12,8 @@ pub struct Recovery {
     pub fits: Vec<Fit>,
     /// The last event that is known to be from before the recovery.
     pub restored_through: u64,
-    /// For each other shard that has any, the first few receipts that it has not reported.
+    /// For each other shard that has any, the first few receipts that it has not reported. Then, for each shard whose
+    /// receipts wait here behind a doubt, the first few of those. A program of version 19 leaves them out.
     pub escrow: Vec<Vec<Receipt>>,
     /// How many of all the unreported receipts are in doubt.
     pub in_doubt: u64,

@@ -206,14 +206,14 @@ fn pages(rows: &[RunRow]) -> Vec<(usize, Vec<RunRow>)> {
 }
 
 impl Client {
-    /// The run of each of these holds that one has made, unless the hold is unknown or forgotten.
-    pub async fn runs_of_holds(
+    /// Those of these holds that [name a run](run_of), unless they are unknown or forgotten.
+    pub async fn holds_of_runs(
         &self,
         holds: HashSet<TransferId>,
-    ) -> Result<HashMap<TransferId, RunId>, Error> {
+    ) -> Result<HashMap<TransferId, Transfer>, Error> {
         let look_up =
             async |hold: TransferId| match self.lookup(hold.clone(), None, Tier::Instant).await {
-                Ok(found) => Ok(run_of(&found.transfer).map(|run| (hold, run))),
+                Ok(found) => Ok(run_of(&found.transfer).map(|_| (hold, found.transfer))),
                 Err(it) if matches!(it.refusal(), Some(Refusal::NotFound | Refusal::Expired)) => {
                     Ok(None)
                 }
@@ -235,11 +235,25 @@ impl Client {
         run.requests.each(("recovering", 1), revisions, write).await.map(drop)
     }
 
-    /// During a recovery, gives a run a revision with those of these paid rows that it lacks, and counts them.
-    pub async fn recover_paid_rows(&self, id: &RunId, paid: Vec<Transfer>) -> Result<usize, Error> {
+    /// During a recovery, gives the IDs of those of these paid rows that a run lacks.
+    pub async fn unrecorded_rows(
+        &self,
+        id: &RunId,
+        paid: Vec<Transfer>,
+    ) -> Result<HashSet<TransferId>, Error> {
+        let run = self.review_run(id).await?;
+        Ok(run.rows_lacked(paid).into_iter().map(|it| it.payment.id).collect())
+    }
+
+    async fn review_run<'a>(&'a self, id: &'a RunId) -> Result<Recorded<'a>, Error> {
         let requests = Requests { client: self, observer: &() };
         let mut run = Recorded { is_for_recovery: true, ..Recorded::new(requests, id) };
-        run.catch_up().await?;
+        run.catch_up().await.map(|_| run)
+    }
+
+    /// During a recovery, gives a run a revision with those of these paid rows that it lacks, and counts them.
+    pub async fn recover_paid_rows(&self, id: &RunId, paid: Vec<Transfer>) -> Result<usize, Error> {
+        let mut run = self.review_run(id).await?;
         let rows = run.rows_lacked(paid);
         let count = rows.len();
         if count > 0 && !run.commit(run.store(rows).await?).await? {

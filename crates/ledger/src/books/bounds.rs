@@ -2,7 +2,8 @@
 
 use super::{Books, Breach, require, view::NOT_OPEN};
 use crate::{
-    Amount, Archive, Bounds, Fact, Signed, Transfer, VERSION_19, Wallet, WalletId, bounds::Bounded,
+    Amount, Archive, Bounds, Fact, Signed, Transfer, VERSION_19, VERSION_20, Wallet, WalletId,
+    bounds::Bounded,
 };
 
 impl Books {
@@ -79,22 +80,50 @@ impl Books {
 
     /// Lends a wallet what it lacks for a recovered debit, and says whether it may have owed that much.
     ///
-    /// Its floor may have been lower then. A forced debit may also have been recovered ahead of an earlier one.
+    /// Before version 20, its floors and its forced debits could be recovered out of their order. And a hold may
+    /// have taken over another while its wallet was in debt.
     pub(super) fn lend_for_recovered(
         &mut self,
         id: WalletId,
         debit: &Transfer,
     ) -> Result<bool, Breach> {
         let entry = self.restraints.bounded(id).unwrap_or_default();
+        let heeds_floor = self.version() >= VERSION_20 && !debit.is_hold();
+        let allowed = if heeds_floor { entry.bounds.overdraft() } else { entry.recoverable };
         if debit.is_forced() {
             let recoverable = entry.recoverable.saturating_add(debit.amount);
             self.lend(id, Bounded { recoverable, ..entry }, debit.amount)?;
-        } else if self.credit_needed(id, entry, debit.amount) <= entry.recoverable.0.into() {
+        } else if self.credit_needed(id, entry, debit.amount) <= allowed.0.into() {
             self.lend_for(id, debit.amount)?;
         } else {
             return Ok(false);
         }
         Ok(true)
+    }
+
+    /// Lends a wallet whatever it lacks for a recovered debit whose funding is lost, and notes that it has.
+    pub(super) fn lend_for_unfunded(&mut self, id: WalletId, debit: Amount) -> Result<(), Breach> {
+        let entry = self.restraints.bounded(id).unwrap_or_default();
+        if self.credit_needed(id, entry, debit) <= entry.credit.0.into() {
+            return Ok(());
+        }
+        self.lend(id, Bounded { recoverable: Bounded::UNFUNDED, ..entry }, debit)
+    }
+
+    /// A page of the wallets after this one that were [lent to](Self::lend_for_unfunded), and what they still lack.
+    pub(crate) fn debts_from_recovery(&self, after: Option<WalletId>) -> Vec<(WalletId, Amount)> {
+        const PAGE: usize = 4_096;
+        let all = self.restraints.all_bounded();
+        let unfunded =
+            all.filter(|(id, it)| it.recoverable == Bounded::UNFUNDED && Some(*id) > after);
+        let debt = |(id, it): (_, Bounded)| {
+            let needed = self.credit_needed(id, it, Amount::ZERO);
+            (id, Amount::clamped(needed).beyond(it.bounds.overdraft()))
+        };
+        let mut debts = Vec::from_iter(unfunded.map(debt).filter(|(_, it)| !it.is_zero()));
+        debts.sort_unstable();
+        debts.truncate(PAGE);
+        debts
     }
 
     /// Records `entry` with just the credit that its wallet needs, if that is about to pay `debit`.

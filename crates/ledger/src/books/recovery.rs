@@ -1,7 +1,7 @@
 //! A restored shard's recovery, and the op that applies [recovered](crate::recovered) outcomes.
 //!
 //! No rule that could have had another answer is asked again: a freeze, a wallet's bounds, a hold's expiry and a payee's standing
-//! have no say. Only the money must be there. What had come back is refunded by the payer's shard at once, so
+//! have no say. Only the money must be there, until the last run [lends](Recovered::Lending) it. What had come back is refunded by the payer's shard at once, so
 //! it makes no difference that its payee has been opened since.
 
 use super::{Books, Breach, require};
@@ -22,6 +22,9 @@ const PART_OF_GROUP: &str = "the events lack other members of its group";
 impl Books {
     /// The override that marks a restored shard until an operator resets it.
     pub const RECOVERING: &str = "recovering";
+
+    /// The override that has the hash of the [last run](Recovered::LastRun)'s input, until the recovery ends.
+    pub const LAST_RUN: &str = "recovering_past_gaps";
 
     /// Marks the books that a new cluster is founded on as [recovering](Self::is_recovering), as `f6c168bc` did.
     pub fn begin_recovery(&mut self) {
@@ -86,7 +89,19 @@ impl Books {
     ) -> Result<(), Breach> {
         require(self.version() >= VERSION_19, "a recovery before version 19")?;
         require(self.is_recovering(), "the cluster is not recovering from a restore")?;
-        outcomes.iter().try_for_each(|outcome| match *outcome {
+        let mut lends = false;
+        outcomes.iter().try_for_each(|outcome| self.recover_one(outcome, &mut lends, archive))
+    }
+
+    /// Applies one of them. `lends` says whether a [`Recovered::Lending`] has come before it.
+    pub(crate) fn recover_one(
+        &mut self,
+        outcome: &Recovered,
+        lends: &mut bool,
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        require(outcome.version() <= self.version(), "it needs the upgrade to be finalized")?;
+        match *outcome {
             Recovered::Opened(id, asset) => self.open(&[id], asset, archive),
             Recovered::Closed(id) => {
                 self.open(&[id], Asset::DEFAULT, archive)?;
@@ -104,9 +119,9 @@ impl Books {
                     it.membership().is_some() && !matches!(step, Step::Rejected(_))
                 };
                 require(!parts.iter().any(is_part), PART_OF_GROUP)?;
-                self.recover_transfer(parts, tally, archive)
+                self.recover_transfer(parts, tally, *lends, archive)
             }
-            Recovered::Group(ref members) => self.recover_group(members, archive),
+            Recovered::Group(ref members) => self.recover_group(members, *lends, archive),
             Recovered::Bounded(id, bounds, at_ms) => {
                 check_version_time(at_ms)?;
                 require(self.wallet(id).is_some(), UNOPENED)?;
@@ -119,13 +134,23 @@ impl Books {
                 self.front.known_returns.extend(returned.map(|it| ((source, sequence), it)));
                 Ok(())
             }
-        })
+            Recovered::LastRun(input) => {
+                self.front.overrides.insert(Self::LAST_RUN.into(), input);
+                Ok(())
+            }
+            Recovered::Lending => {
+                *lends = true;
+                Ok(())
+            }
+            Recovered::Unrecorded(..) | Recovered::Debts(_) => Ok(()),
+        }
     }
 
     /// Recovers every member, once that has worked on a copy.
     fn recover_group(
         &mut self,
         members: &[Decision],
+        lends: bool,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         let firsts = Vec::from_iter(members.iter().filter_map(|(parts, _)| parts.first()));
@@ -135,15 +160,18 @@ impl Books {
         let is_accepted = |step: &Step| !matches!(step, Step::Rejected(_) | Step::Reverted(..));
         require(is_whole && firsts.iter().all(|(_, step)| is_accepted(step)), PART_OF_GROUP)?;
         let (mut copy, mut added) = self.scratch_copy(archive);
-        members.iter().try_for_each(|(parts, it)| copy.recover_transfer(parts, *it, &mut added))?;
+        for (parts, tally) in members {
+            copy.recover_transfer(parts, *tally, lends, &mut added)?;
+        }
         drop((copy, added));
-        members.iter().try_for_each(|(parts, tally)| self.recover_transfer(parts, *tally, archive))
+        members.iter().try_for_each(|(parts, it)| self.recover_transfer(parts, *it, lends, archive))
     }
 
     fn recover_transfer(
         &mut self,
         parts: &[(Transfer, Step)],
         tally: Option<Tally>,
+        lends: bool,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         if let [(lost, step @ Step::Reverted(Reason::Superseded, _))] = parts {
@@ -164,13 +192,20 @@ impl Books {
         let is_open = self.unpayable(whole.id.wallet, whole.asset()).is_none();
         require(is_open, "its wallet is closed, or has another asset")?;
         let hold = whole.captured_hold().map(|id| self.hold(&id).cloned().ok_or(NO_HOLD));
-        let hold = hold.transpose()?;
+        let hold = match hold.transpose() {
+            hold if lends => hold.ok().flatten().filter(|it| whole.amount <= it.remaining),
+            hold => hold?,
+        };
         if !whole.is_hold() {
             parts.iter().try_for_each(|(part, end)| self.check_end(part, end))?;
         }
         let may_owe = |id| self.wallet(id).is_some_and(|it| self.may_have_owed(id, it));
         match (&hold, whole.payer()) {
             (Some(hold), _) => require(whole.amount <= hold.remaining, "it exceeds its hold")?,
+            (None, Some(payer)) if lends && !whole.is_forced() => {
+                require(!whole.is_hold() || matches!(step, Step::Held(_)), INCOMPLETE.0)?;
+                self.lend_for_unfunded(payer, whole.amount)?
+            }
             (None, Some(payer)) if whole.is_forced() || may_owe(payer) => {
                 require(!whole.is_hold() || matches!(step, Step::Held(_)), INCOMPLETE.0)?;
                 require(self.lend_for_recovered(payer, whole)?, SHORT.0)?

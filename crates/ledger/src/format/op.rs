@@ -86,6 +86,10 @@ enum StoredRecovered {
     Arrived(u16, u64, Option<Reason>),
     Group(Vec<crate::recovered::Decision>),
     Bounded(WalletId, crate::Bounds, u64),
+    LastRun(u64),
+    Lending,
+    Unrecorded(u16, u64),
+    Debts(Option<WalletId>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -209,6 +209,13 @@ fn openings_closings_and_recovered_outcomes_keep_their_bytes() {
 }
 
 #[test]
+fn the_steps_of_a_last_recovery_keep_their_bytes() {
+    use tollgate_ledger::{Op, Recovered::*};
+    let op = Op::Recover(vec![LastRun(7), Lending, Unrecorded(1, 9), Debts("3".parse().ok())]);
+    assert_eq!(postcard::to_stdvec(&op).unwrap(), [34, 4, 8, 7, 9, 10, 1, 9, 11, 1, 3]);
+}
+
+#[test]
 fn a_doubt_keeps_its_bytes() {
     let ops = vec![tollgate_ledger::Op::Doubt, tollgate_ledger::Op::EndDoubt(true)];
     assert!(Batch { at_ms: 5, ops }.encode().ends_with(&[35, 36, 1]));

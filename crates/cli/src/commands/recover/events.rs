@@ -1,33 +1,39 @@
-//! The lost cluster's events, from any number of files that may overlap.
+//! The lost cluster's events, from a store and any number of files that may overlap.
 //!
-//! That cluster may have been doubled since the backup. An event keeps the shard that it happened on, and its
-//! outcome goes to the restored shard that this descends from.
+//! That cluster may have been doubled since the backup. An event keeps the shard that it happened on.
 
 use std::{
-    collections::{BTreeMap, HashSet, btree_map::Entry},
+    collections::BTreeMap,
     mem::discriminant,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use tollgate_ledger::{Fact, ShardId, ShardMap, Step, WalletId};
+use tollgate_ledger::{Event, Fact, ShardId, ShardMap, Step, WalletId};
+use tollgate_recovery::{Record, Records, parent};
 
-use super::{old_export, stream};
+use super::{
+    old_export,
+    spool::{Spool, Told},
+    stream,
+};
 
 pub struct Events {
     map: ShardMap,
     /// By shard, the last event from before a doubling that the backup has been through.
     doubled_after: Vec<u64>,
-    /// Each event's time and fact, by its shard and number. A `counted` whose tally is unknown is left out.
-    pub all: BTreeMap<(ShardId, u64), (u64, Fact)>,
+    spool: Spool,
+    /// The rank of the source that is being read. A store says the most, and `history.csv` the least.
+    rank: usize,
+    has_guesses: bool,
+    /// The latest time in the files.
+    pub newest_ms: u64,
     /// The openings and closings that an export's balances show. Before version 19 no event tells of them.
     pub wallets: Vec<Fact>,
     /// Whether the files would number every event.
     pub are_numbered: bool,
     /// A file that says that it is filtered. No gap need show that, since what it lacks may come last.
     pub filtered: Option<PathBuf>,
-    /// What was guessed about an event, because only an earlier release's export tells of it.
-    guesses: BTreeMap<(ShardId, u64), &'static str>,
 }
 
 impl Events {
@@ -35,21 +41,24 @@ impl Events {
         let mut events = Self {
             map,
             doubled_after,
-            all: BTreeMap::new(),
+            spool: Spool::default(),
+            rank: 0,
+            has_guesses: false,
+            newest_ms: 0,
             wallets: Vec::new(),
             are_numbered: true,
             filtered: None,
-            guesses: BTreeMap::new(),
         };
         let mut files = Vec::from_iter(paths.iter().flat_map(|it| files(it)));
-        // The first word on an event counts, and `history.csv` says the least.
         files.sort_by_key(|it| is_csv(it));
         for path in files {
+            events.rank += 1;
             let read = if is_csv(&path) { old_export::read } else { stream::read };
             read(&path, &mut events)
                 .with_context(|| format!("nothing was recovered, because of {}", path.display()))?;
         }
-        Ok(events)
+        events.rank = 0;
+        events.flush().map(|()| events)
     }
 
     /// Adds an event, which may name its shard, and may rest on a guess.
@@ -73,7 +82,7 @@ impl Events {
             return Ok(());
         }
         // A shard has only ever lost wallets since the doubling that made it.
-        let at_birth = match self.parent(shard) {
+        let at_birth = match parent(shard, self.map.shard_count()) {
             Some(parent) => (shard - parent).checked_mul(2).map(ShardMap::first),
             None => Some(self.map),
         };
@@ -81,79 +90,82 @@ impl Events {
             at_birth.is_some_and(|map| wallets.iter().all(|&it| map.shard_of(it) == shard)),
             "it is from a cluster that has another number of shards"
         );
-        match self.all.entry((shard, number)) {
-            Entry::Vacant(place) => {
-                self.guesses.extend(guess.map(|it| (*place.key(), it)));
-                place.insert((at_ms, fact));
-            }
-            Entry::Occupied(known) => ensure!(
-                known.get().0 == at_ms && are_alike(&known.get().1, &fact),
-                "another event has number {number} on shard {shard}, so the files are from two \
-                 histories; recover one after the other"
-            ),
+        ensure!(number < 1 << 62, "its number is out of range");
+        self.has_guesses |= guess.is_some();
+        if self.rank > 0 {
+            self.newest_ms = self.newest_ms.max(at_ms);
         }
-        Ok(())
+        let event = Event { at_ms, fact, by: Default::default() };
+        self.spool.add(shard, Told { number, rank: self.rank, event, guess: guess.map(Into::into) })
+    }
+
+    /// Lets all that has been added be read.
+    pub fn flush(&mut self) -> Result<()> {
+        self.spool.flush()
+    }
+
+    /// The best word on each of a shard's events after this number. It fails where two disagree.
+    fn best(&self, shard: ShardId, number: u64) -> impl Iterator<Item = Result<Told>> {
+        let agreed = move |mut words: Vec<Told>| {
+            for [one, other] in
+                words.array_windows().filter(|[one, other]| one.number == other.number)
+            {
+                ensure!(
+                    one.event.at_ms == other.event.at_ms
+                        && are_alike(&one.event.fact, &other.event.fact),
+                    "two events have number {} on shard {shard}, so they are from two histories; give \
+                     those of one",
+                    one.number
+                );
+            }
+            words.dedup_by_key(|it| it.number);
+            Ok(words)
+        };
+        self.spool.after(shard, number).flat_map(move |words| {
+            let (words, error) = match words.and_then(agreed) {
+                Ok(words) => (words, None),
+                Err(error) => (Vec::new(), Some(Err(error))),
+            };
+            words.into_iter().map(Ok).chain(error)
+        })
+    }
+
+    /// A shard's last event through this number.
+    pub fn last_through(&self, shard: ShardId, number: u64) -> Result<Option<Told>> {
+        let Some(before) = self.spool.shortly_before(shard, number) else { return Ok(None) };
+        let is_through = |it: &Result<Told>| it.as_ref().map_or(true, |it| it.number <= number);
+        self.best(shard, before).take_while(is_through).try_fold(None, |_, it| it.map(Some))
     }
 
     /// The transfers that are later than the backup and rest on a guess, each with what is unknown.
-    pub fn guesses(&self, restored_through: &[u64]) -> BTreeMap<String, &'static str> {
-        let named = |(place @ &(shard, number), &guess): (&(ShardId, u64), _)| {
-            let Fact::Transfer { transfer, .. } = &self.all[place].1 else { return None };
-            is_after(restored_through, shard, number).then(|| (transfer.id.to_string(), guess))
-        };
-        self.guesses.iter().filter_map(named).collect()
-    }
-
-    /// The shard, first and last number of each run of events that is missing since the backup.
-    pub fn gaps(&self, restored_through: &[u64]) -> Vec<(ShardId, u64, u64)> {
-        let mut through = BTreeMap::from_iter((0..).zip(restored_through.iter().copied()));
-        let gap = |&(shard, number): &(ShardId, u64)| {
-            let inherited = || self.inherited(restored_through, shard, number);
-            let last = through.entry(shard).or_insert_with(inherited);
-            let first = std::mem::replace(last, number.max(*last)) + 1;
-            (self.are_numbered && first < number).then(|| (shard, first, number - 1))
-        };
-        self.all.keys().filter_map(gap).collect()
-    }
-
-    /// The shard whose upper half this one is, if it is younger than the backup.
-    pub fn parent(&self, shard: ShardId) -> Option<ShardId> {
-        let count = self.map.shard_count();
-        Some(shard - (count << (shard / count).checked_ilog2()?))
-    }
-
-    /// The last event that an upper half surely has from its parent, given the `first` of its own in the files.
-    /// Both halves begin with the start of a term, under the same number.
-    fn inherited(&self, restored_through: &[u64], shard: ShardId, first: u64) -> u64 {
-        let parent = self.parent(shard).expect("the backup has the others");
-        let mut earlier = self.all.range((parent, 0)..=(parent, first)).rev();
-        let is_term = |fact: &Fact| matches!(fact, Fact::Term(..));
-        let restored = restored_through[usize::from(shard % self.map.shard_count())];
-        let shared = match earlier.clone().next() {
-            Some((&(_, last), _)) if last < first && is_term(&self.all[&(shard, first)].1) => last,
-            _ => earlier.find(|(_, it)| is_term(&it.1)).map_or(0, |(it, _)| it.1.saturating_sub(1)),
-        };
-        shared.max(restored)
-    }
-
-    /// The shards whose events surely follow the backup's, with none missing before the last.
-    pub fn whole_shards(&self, restored_through: &[u64]) -> HashSet<ShardId> {
-        let gaps = self.gaps(restored_through);
-        // After a doubling, several of the lost cluster's channels are one here, so their order proves nothing.
-        let was_doubled = self.all.keys().next_back().is_some_and(|it| self.parent(it.0).is_some());
-        let is_whole = |&(shard, through): &(ShardId, &u64)| {
-            !was_doubled
-                && gaps.iter().all(|it| it.0 != shard)
-                && (self.are_numbered
-                    || self.all.range((shard, 0)..=(shard, through + 1)).next().is_some())
-        };
-        (0..).zip(restored_through).filter(is_whole).map(|(shard, _)| shard).collect()
+    pub fn guesses(&self, shared: &[u64]) -> Result<BTreeMap<String, String>> {
+        let mut guesses = BTreeMap::new();
+        for (shard, &through) in (0..).zip(shared).filter(|_| self.has_guesses) {
+            for told in self.best(shard, through) {
+                if let Told {
+                    event: Event { fact: Fact::Transfer { transfer, .. }, .. },
+                    guess: Some(guess),
+                    ..
+                } = told?
+                {
+                    guesses.insert(transfer.id.to_string(), guess);
+                }
+            }
+        }
+        Ok(guesses)
     }
 }
 
-/// Whether an event is later than the backup, whose shards end at these events.
-pub fn is_after(restored_through: &[u64], shard: ShardId, number: u64) -> bool {
-    number > restored_through[usize::from(shard) % restored_through.len()]
+impl tollgate_recovery::Events for Events {
+    fn shards(&self) -> Vec<ShardId> {
+        self.spool.shards()
+    }
+
+    fn after(&self, shard: ShardId, number: u64) -> Records<'_> {
+        let record =
+            |Told { number, event: Event { at_ms, fact, .. }, .. }| Record { number, at_ms, fact };
+        Box::new(self.best(shard, number).map(move |it| it.map(record)))
+    }
 }
 
 /// The files that a path stands for. An earlier release's export has no `events.jsonl`.

@@ -8,7 +8,10 @@ use tollgate_client::Client;
 use tollgate_ledger::{Event, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal};
 
-use super::events::{Events, are_alike};
+use super::{
+    events::{Events, are_alike},
+    spool::Told,
+};
 
 /// The last event that the files' history shares with a restored shard's, which is `restored_through` or later.
 /// Fails if they differ before that.
@@ -19,29 +22,31 @@ pub async fn shared_through(
     restored_through: u64,
 ) -> Result<u64> {
     let end = client.feed(shard, None, None).await?.cursor.event;
-    let given = Vec::from_iter(events.all.range((shard, 0)..=(shard, end)));
-    let agrees = async |place: usize| {
-        let (&(_, number), (at_ms, fact)) = given[place];
+    // Gives the number of the files' last event through this one, or 0, and whether the shard has the same.
+    let compare = async |through: u64| {
+        let Some(Told { number, event, .. }) = events.last_through(shard, through)? else {
+            return Ok((0, true));
+        };
         let ours = read(client, shard, number).await?;
-        anyhow::Ok(ours.is_none_or(|it| it.at_ms == *at_ms && are_alike(&it.fact, fact)))
+        let agrees = |it: Event| it.at_ms == event.at_ms && are_alike(&it.fact, &event.fact);
+        anyhow::Ok((number, ours.is_none_or(agrees)))
     };
-    let number = |place: usize| given[place].0.1;
-    let (mut agreeing, mut differing) =
-        (given.partition_point(|((_, number), _)| *number <= restored_through), given.len());
-    if let Some(last) = agreeing.checked_sub(1) {
-        ensure!(
-            agrees(last).await?,
-            "nothing was recovered, because these events are from another cluster, or another history \
-             of this one: the backup has a different event {} on shard {shard}",
-            number(last)
-        );
-    }
+    let (number, agrees) = compare(restored_through).await?;
+    ensure!(
+        agrees,
+        "nothing was recovered, because these events are from another cluster, or another history of this \
+         one: the backup has a different event {number} on shard {shard}"
+    );
     // Two histories that have parted never meet again.
-    while agreeing < differing {
+    let (mut shared, mut agreeing, mut differing) = (restored_through, restored_through, end + 1);
+    while agreeing + 1 < differing {
         let middle = agreeing.midpoint(differing);
-        if agrees(middle).await? { agreeing = middle + 1 } else { differing = middle }
+        match compare(middle).await? {
+            (number, true) => (shared, agreeing) = (shared.max(number), middle),
+            (_, false) => differing = middle,
+        }
     }
-    Ok(agreeing.checked_sub(1).map_or(0, number).max(restored_through))
+    Ok(shared)
 }
 
 /// An event that the shard has committed, unless it has forgotten it.

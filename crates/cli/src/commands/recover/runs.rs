@@ -1,41 +1,20 @@
-//! Brings back the records of runs. They rest on no transfer, so they need no place in the plan.
+//! Brings back the records of runs.
 //!
-//! A run is on its owner's shard, whose events may end before those of its payers. So each hold names its run,
-//! and a row that was paid from one is recorded again if the run lacks it.
+//! A run is on its owner's shard, whose events may end before those of its payers. So each hold names its run, and a
+//! row that was paid from one is recorded again if the run lacks it. Before version 20 only a hold's reference did so,
+//! which anybody can write, so the operator must trust such a hold.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use tollgate_client::{Client, Error, runs::run_of};
-use tollgate_ledger::{Fact, RunEntry, RunId, RunRecord, ShardId, Step, Transfer};
+use tollgate_ledger::{Recovered, RunId, RunRecord, Step, Transfer, TransferId};
 use tollgate_wire::Refusal;
 
-use super::{
-    events::{Events, is_after},
-    plan::Plan,
-};
 use crate::output::{counted, warn};
 
-/// The whole records that are later than the backup, in the order of their events.
-pub fn gather(events: &Events, restored_through: &[u64]) -> BTreeMap<RunId, Vec<RunRecord>> {
-    let mut runs = BTreeMap::<_, Vec<_>>::new();
-    for (&(shard, first), (_, fact)) in &events.all {
-        let Fact::Run(head) = fact else { continue };
-        if !is_after(restored_through, shard, first) || matches!(head.entry, RunEntry::Row(_)) {
-            continue;
-        }
-        // A page with a gap is left out, so the shard refuses any revision that needs it.
-        let mut entries = (first..).map_while(|number| match events.all.get(&(shard, number))? {
-            (_, Fact::Run(it)) if it.run == head.run => Some(it.entry.clone()),
-            _ => None,
-        });
-        runs.entry(head.run.clone()).or_default().extend(RunRecord::gather(&mut entries));
-    }
-    runs
-}
-
 /// The name of each run that was refused, and why.
-type Refused = Vec<(String, String)>;
+pub type Refused = Vec<(String, String)>;
 
 pub async fn send(client: &Client, runs: BTreeMap<RunId, Vec<RunRecord>>) -> Result<Refused> {
     let mut refused = Vec::new();
@@ -47,61 +26,112 @@ pub async fn send(client: &Client, runs: BTreeMap<RunId, Vec<RunRecord>>) -> Res
     Ok(refused)
 }
 
-/// By run, the payments that the plan takes from its holds, after those that the backup has `paid`.
-pub async fn paid_rows(
-    client: &Client,
-    plan: &Plan,
-    mut paid: BTreeMap<RunId, Vec<Transfer>>,
-) -> Result<BTreeMap<RunId, Vec<Transfer>>> {
-    let parts = || plan.transfers.iter().flat_map(|it| it.parts().map(|part| (it.is_new, part)));
-    let holds = parts().map(|(_, (it, _))| it).filter(|it| it.is_hold());
-    let mut runs = HashMap::<_, _>::from_iter(holds.map(|it| (it.id.clone(), run_of(it))));
-    let captures = || {
-        let paid = parts().filter(|(is_new, (_, step))| {
-            *is_new && !matches!(step, Step::Rejected(_) | Step::Reverted(..))
-        });
-        paid.filter_map(|(_, (part, _))| Some((part.captured_hold()?, part)))
-    };
-    let older = captures().map(|(hold, _)| hold).filter(|it| !runs.contains_key(it));
-    let found = client.runs_of_holds(older.collect()).await?;
-    runs.extend(found.into_iter().map(|(hold, run)| (hold, Some(run))));
-    for (hold, part) in captures() {
-        if let Some(Some(run)) = runs.get(&hold) {
-            paid.entry(run.clone()).or_default().push(part.clone());
-        }
-    }
-    Ok(paid)
+/// A paid row that its run still lacks.
+pub struct Unrecorded {
+    pub run: RunId,
+    pub row: Transfer,
+    pub hold: TransferId,
+    /// Whether it is sure that the run has made that hold.
+    pub is_trusted: bool,
 }
 
-/// Adds the `paid` rows to the runs that lack them, unless the operator has been asked for more of their events.
-pub async fn complete(
-    client: &Client,
-    paid: BTreeMap<RunId, Vec<Transfer>>,
-    already_refused: &Refused,
-    awaiting_events: &HashSet<ShardId>,
-) -> Result<Refused> {
-    let mut refused = Vec::new();
-    for (id, payments) in paid {
-        if awaiting_events.contains(&id.shard(client.shard_map()))
-            || already_refused.iter().any(|(it, _)| *it == name(&id))
-        {
-            continue;
+/// The payments from holds that may be those of runs.
+#[derive(Default)]
+pub struct PaidRows {
+    /// The holds that name runs.
+    holds: HashMap<TransferId, Transfer>,
+    /// The other holds that have been recovered, while they are active.
+    others: HashSet<TransferId>,
+    captures: Vec<Transfer>,
+}
+
+impl PaidRows {
+    /// Begins with the rows that the backup has paid, each after its hold.
+    pub fn new(paid: Vec<(Transfer, Transfer)>) -> Self {
+        let (holds, captures): (Vec<_>, _) = paid.into_iter().unzip();
+        let holds = holds.into_iter().map(|it| (it.id.clone(), it)).collect();
+        Self { holds, captures, others: HashSet::new() }
+    }
+
+    pub fn note(&mut self, outcome: &Recovered) {
+        if let Recovered::Released(hold, _) = outcome {
+            self.others.remove(hold);
         }
-        match client.recover_paid_rows(&id, payments).await {
-            Ok(0) => {}
-            Ok(count) => warn(format_args!(
+        for (parts, _) in outcome.decisions() {
+            let (first, step) = &parts[0];
+            match (step, first.captured_hold()) {
+                (Step::Rejected(_) | Step::Reverted(..), _) => {}
+                (Step::Held(_), _) if run_of(first).is_some() => {
+                    self.holds.insert(first.id.clone(), first.clone());
+                }
+                (Step::Held(_), _) => _ = self.others.insert(first.id.clone()),
+                (_, Some(hold)) if !self.others.contains(&hold) => {
+                    self.captures.extend(parts.iter().map(|(part, _)| part.clone()));
+                }
+                (_, Some(hold)) if first.capture().is_some_and(|it| !it.keep) => {
+                    self.others.remove(&hold);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives the rows that their runs lack. If it `writes`, it first adds those whose holds are sure or `trusted`.
+    pub async fn complete(
+        mut self,
+        client: &Client,
+        trusted: &[TransferId],
+        writes: bool,
+    ) -> Result<(Vec<Unrecorded>, Refused)> {
+        let holds = self.captures.iter().filter_map(Transfer::captured_hold);
+        let older = holds.filter(|it| !self.holds.contains_key(it)).collect();
+        self.holds.extend(client.holds_of_runs(older).await?);
+        let mut runs = BTreeMap::<_, Vec<_>>::new();
+        for row in self.captures {
+            let Some(hold) = row.captured_hold().and_then(|it| self.holds.get(&it)) else {
+                continue;
+            };
+            let Some(run) = run_of(hold) else { continue };
+            let (is_trusted, hold) =
+                (hold.run().is_some() || trusted.contains(&hold.id), hold.id.clone());
+            runs.entry(run.clone()).or_default().push(Unrecorded { run, row, hold, is_trusted });
+        }
+        let (mut unrecorded, mut refused) = (Vec::new(), Vec::new());
+        for (id, paid) in runs {
+            match complete_run(client, &id, paid, writes).await {
+                Ok(rows) => unrecorded.extend(rows),
+                Err(error) => refused.extend(refusal(&id, error)?),
+            }
+        }
+        Ok((unrecorded, refused))
+    }
+}
+
+async fn complete_run(
+    client: &Client,
+    id: &RunId,
+    paid: Vec<Unrecorded>,
+    writes: bool,
+) -> Result<Vec<Unrecorded>, Error> {
+    let (sure, mut others): (Vec<_>, Vec<_>) =
+        paid.into_iter().partition(|it| writes && it.is_trusted);
+    if !sure.is_empty() {
+        let count =
+            client.recover_paid_rows(id, sure.into_iter().map(|it| it.row).collect()).await?;
+        if count > 0 {
+            warn(format_args!(
                 "the events lack the record of {} of run {id}, which now has them; to pay any others, run \
                  its file with --amend",
                 counted(count as u64, "paid row")
-            )),
-            Err(error) => refused.extend(refusal(&id, error)?),
+            ));
         }
     }
-    Ok(refused)
-}
-
-fn name(id: &RunId) -> String {
-    format!("run {id}")
+    if !others.is_empty() {
+        let lacked =
+            client.unrecorded_rows(id, others.iter().map(|it| it.row.clone()).collect()).await?;
+        others.retain(|it| lacked.contains(&it.row.id));
+    }
+    Ok(others)
 }
 
 fn refusal(id: &RunId, error: Error) -> Result<Option<(String, String)>> {
@@ -112,5 +142,5 @@ fn refusal(id: &RunId, error: Error) -> Result<Option<(String, String)>> {
         Some(Refusal::Invalid(why)) => why.clone(),
         _ => return Err(error).with_context(|| format!("cannot recover run {id}")),
     };
-    Ok(Some((name(id), why)))
+    Ok(Some((format!("run {id}"), why)))
 }

@@ -42,7 +42,7 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
     Ok(())
 }
 
-pub fn add(json: &Value, events: &mut Events, is_filtered: &mut bool) -> Result<()> {
+fn add(json: &Value, events: &mut Events, is_filtered: &mut bool) -> Result<()> {
     // Only the events of one wallet's history have a balance.
     *is_filtered |= json["filtered"] == true || json.get("balance_after").is_some();
     if let Some(batch) = json.as_array() {

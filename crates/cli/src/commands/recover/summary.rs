@@ -1,0 +1,139 @@
+//! Tells what a run has done, and what to do next.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+use tollgate_recovery::{Gap, Mode, Report};
+
+use super::runs::Unrecorded;
+use crate::{
+    exit::Exit,
+    output::{Format, counted, rfc3339},
+};
+
+/// How many lines of each kind are shown without `--json`.
+pub const SHOWN_MAX: usize = 20;
+
+const END: &str = "`tollgate set --reset recovering`";
+
+pub struct Summary<'a> {
+    pub mode: Mode,
+    pub report: Report,
+    pub gaps: &'a [Gap],
+    /// What an earlier release's export leaves open, by transfer.
+    pub guesses: BTreeMap<String, String>,
+    pub unrecorded: Vec<Unrecorded>,
+}
+
+fn shown(label: &str, lines: impl ExactSizeIterator<Item = String>) -> Vec<String> {
+    let more = lines.len().saturating_sub(SHOWN_MAX);
+    let more = (more > 0).then(|| format!("and {more} more, which --json lists"));
+    lines.take(SHOWN_MAX).chain(more).map(|line| format!("{label:9} {line}")).collect()
+}
+
+impl Summary<'_> {
+    pub fn print(self, format: Format) -> Exit {
+        let Report { refused, debts, .. } = &self.report;
+        let is_whole = !self.report.is_unfinished() && self.unrecorded.is_empty();
+        format.report(&self.json(), self.lines().join("\n"));
+        Exit::unless(is_whole && refused.is_empty() && debts.is_empty())
+    }
+
+    fn lines(&self) -> Vec<String> {
+        let report = &self.report;
+        let gap = |it: &Gap| format!("shard {} lacks events {} to {}", it.shard, it.first, it.last);
+        let stops = report
+            .stops
+            .iter()
+            .map(|it| format!("shard {} at event {}: {}", it.shard, it.event, it.why));
+        let left_out =
+            report.left_out.iter().map(|it| format!("{} of {}", it.name, rfc3339(it.at_ms)));
+        let guessed = report.guessed.iter().map(|id| format!("{id}: no event tells its end"));
+        let rows = self.unrecorded.iter().map(|Unrecorded { run, row, hold, .. }| {
+            let payee = row.payee().map(|it| it.to_string()).unwrap_or_default();
+            format!(
+                "run {run} lacks {}, which paid {} to {payee} from hold {hold}",
+                row.id, row.amount
+            )
+        });
+        let total = format!(
+            "{} recovered, {} already there, {} refused, {} in doubt, {} left out",
+            counted(report.recovered, "outcome"),
+            report.present,
+            report.refused.len(),
+            report.in_doubt_count,
+            report.left_out_old + report.left_out_recent,
+        );
+        [
+            shown("gap", self.gaps.iter().map(gap)),
+            shown("stopped", stops),
+            shown("left out", left_out),
+            shown("refused", report.refused.iter().map(|(name, why)| format!("{name}: {why}"))),
+            shown(
+                "in doubt",
+                report.in_doubt.iter().map(|id| format!("{id}: no event tells its end")),
+            ),
+            shown("guessed", guessed),
+            shown(
+                "in debt",
+                report.debts.iter().map(|(id, debt)| format!("wallet {id} lacks {debt}")),
+            ),
+            shown("row", rows),
+            vec![total],
+            self.advice(),
+        ]
+        .concat()
+    }
+
+    fn advice(&self) -> Vec<String> {
+        let mut advice = Vec::new();
+        if self.unrecorded.iter().any(|it| !it.is_trusted) {
+            advice.push(
+                "Before version 20 only its reference tied a hold to a run, and anybody can write one. Add \
+                 --trust-hold ID for each of those holds whose wallet does pay that run, or its rows can be paid again."
+                    .into(),
+            );
+        }
+        let is_unfinished = self.report.is_unfinished()
+            || !self.report.refused.is_empty()
+            || !self.unrecorded.is_empty();
+        advice.push(match self.mode {
+            Mode::Ordinary if is_unfinished => {
+                "Not all is recovered. If you have more events, run this again with those too. Once you have given all \
+                 that there are, add --past-gaps, which applies the rest and takes no other events afterwards."
+                    .into()
+            }
+            Mode::Ordinary if self.report.left_out_recent > 0 => format!(
+                "Only outcomes of the store's last seconds are left out. If you have no more events, run {END}."
+            ),
+            Mode::Ordinary => format!("If you have no more events, run {END}."),
+            Mode::PastGaps => format!("Keep this report, and run {END}."),
+        });
+        advice
+    }
+
+    fn json(&self) -> serde_json::Value {
+        let report = &self.report;
+        let ends = report.guessed.iter().map(|id| (id, "how it ended"));
+        let guessed = self.guesses.iter().map(|(id, why)| (id, &**why)).chain(ends);
+        let row = |Unrecorded { run, row, hold, is_trusted }: &Unrecorded| {
+            json!({"run": run.name.to_string(), "owner": run.owner, "id": row.id.to_string(), "to": row.payee(),
+                   "amount": row.amount.0, "hold": hold.to_string(), "trusted": is_trusted})
+        };
+        json!({
+            "recovered": report.recovered,
+            "present": report.present,
+            "refused": Vec::from_iter(report.refused.iter().map(|(id, why)| json!({"id": id, "reason": why}))),
+            "stopped": Vec::from_iter(report.stops.iter().map(|it| json!({"shard": it.shard, "event": it.event, "reason": it.why}))),
+            "left_out": Vec::from_iter(report.left_out.iter().map(|it| json!({"id": it.name, "at_ms": it.at_ms}))),
+            "left_out_count": report.left_out_old + report.left_out_recent,
+            "in_doubt": report.in_doubt,
+            "in_doubt_count": report.in_doubt_count,
+            "guessed": Vec::from_iter(guessed.map(|(id, why)| json!({"id": id, "unknown": why}))),
+            "debts": Vec::from_iter(report.debts.iter().map(|(id, debt)| json!({"wallet": id, "amount": debt.0}))),
+            "unrecorded_rows": Vec::from_iter(self.unrecorded.iter().map(row)),
+            "advice": self.advice(),
+            "gaps": Vec::from_iter(self.gaps.iter().map(|it| json!({"shard": it.shard, "first": it.first, "last": it.last}))),
+        })
+    }
+}

@@ -1,0 +1,102 @@
+"""`recover` on real processes: its last run, and what it must not be misled by."""
+
+import json
+import signal
+import socket
+import subprocess
+
+import pytest
+from conftest import BINARY
+from released.cluster import build
+from released.fleet import Fleet
+from test_wallets import finals, restored
+
+
+def post(fleet, path, **body):
+    with fleet.connect() as http:
+        body = {name.removesuffix("_"): value for name, value in body.items()}
+        return http.post(f"/v1/{path}", json=body).raise_for_status().json()
+
+
+@pytest.mark.parametrize("release", [None, "fc1cbfc0"], ids=["this release", "the last release"])
+def test_the_last_run_lends_what_a_gap_has_lost_and_takes_no_other_input(tmp_path, release):
+    """Bug 541."""
+    with Fleet(build(release) if release else BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-3")
+        lost.run("backup", "backup")
+        post(lost, "issues", key="gone", to=1, amount=100)
+        post(lost, "holds", key="gone-too", from_=1, amount=30)
+        post(lost, "transfers", key="fuel", from_=1, to=2, amount=30, hold="1:gone-too")
+        post(lost, "transfers", key="rent", from_=1, to=2, amount=70)
+        post(lost, "transfers", key="on", from_=2, to=3, amount=100)
+        lost.run("export", "lost")
+    lines = (tmp_path / "lost/events.jsonl").read_text().splitlines(keepends=True)
+    kept = [it for it in lines if not json.loads(it).get("key", "").startswith("gone")]
+    (tmp_path / "part.jsonl").write_text("".join(kept))
+
+    with restored(tmp_path) as new:
+        assert "--past-gaps" in new.refusal(3, "recover", "part.jsonl")
+        assert finals(new.client(), 1, 2, 3) == [0, 0, 0]
+        for _ in range(2):
+            assert "wallet 1 lacks 100" in new.refusal(3, "recover", "part.jsonl", "--past-gaps")
+        assert "restore again" in new.refusal(3, "recover", "lost")
+        new.run("set", "--reset", "recovering")
+        assert finals(new.client(), 1, 2, 3) == [-100, 0, 100]
+        assert "balanced" in new.run("backup", "after")
+
+
+def test_a_run_is_recovered_although_the_retention_is_newer_than_the_backup(tmp_path):
+    """Bug 551."""
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-2")
+        post(lost, "issues", key="funds", to=1, amount=100)
+        lost.run("backup", "backup")
+        post(lost, "runs", name="jan", owner=1, rows=[{"from": 1, "to": 2, "amount": 30}])
+        lost.run("export", "lost")
+
+    with restored(tmp_path, "--set=retention_hours=24") as new:
+        assert new.report("recover", "lost")["refused"] == []
+        assert finals(new.client(), 1, 2) == [70, 30]
+
+
+def test_a_reference_puts_no_row_into_a_run(tmp_path):
+    """Bug 536."""
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-4")
+        lost.run("backup", "backup")
+        for wallet in (1, 3):
+            post(lost, "issues", key="funds", to=wallet, amount=100)
+        run = post(lost, "runs", name="jan", owner=1, rows=[{"from": 1, "to": 2, "amount": 30}])
+        post(lost, "holds", key="h", from_=3, amount=5, reference="payroll run jan of 1 #1")
+        post(lost, "transfers", key="c", from_=3, to=4, amount=5, hold="3:h")
+        lost.run("export", "lost")
+
+    with restored(tmp_path) as new:
+        assert "lacks 3:c" in new.refusal(3, "recover", "lost", "--past-gaps")
+        new.run("set", "--reset", "recovering")
+        with new.connect() as http:
+            rows = http.get("/v1/runs/jan?owner=1").json()["rows"]
+        assert [it["id"] for it in rows] == [it["id"] for it in run["rows"]]
+
+
+def test_an_interrupted_recovery_leaves_no_scratch(tmp_path):
+    """Bug 552. The store is a socket that never answers."""
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("backup", "backup")
+    (scratch := tmp_path / "scratch").mkdir()
+
+    with restored(tmp_path) as new, socket.create_server(("127.0.0.1", 0)) as store:
+        url = f"s3://bucket/ledger?endpoint=http://127.0.0.1:{store.getsockname()[1]}"
+        secrets = {"AWS_ACCESS_KEY_ID": "dummy", "AWS_SECRET_ACCESS_KEY": "dummy"}
+        variables = new._env() | secrets | {"TMPDIR": str(scratch)}
+        command = subprocess.Popen([BINARY, "recover", url], cwd=tmp_path, env=variables)
+        store.settimeout(60)
+        with store.accept()[0]:
+            assert list(scratch.iterdir())
+            command.send_signal(signal.SIGTERM)
+            assert command.wait(60) != 0
+        assert list(scratch.iterdir()) == []
