@@ -282,7 +282,7 @@ def test_a_recovery_brings_back_whole_groups_and_never_a_part(tmp_path, source):
     members = [(it.id, it.group) for group in told for it in group]
     assert [(it["id"], it["group"]) for it in rows] == members
     whole = tmp_path / "lost" / source
-    lines = [it for it in whole.open() if ":gone" not in it and ":late" not in it]
+    lines = [it for it in whole.open() if ":gone" not in it]
     (tmp_path / source).write_text("".join(lines))
 
     for name in ["secrets", *"abc"]:
@@ -301,7 +301,7 @@ def test_a_recovery_brings_back_whole_groups_and_never_a_part(tmp_path, source):
             shutil.copy(tmp_path / "lost/groups.csv", tmp_path)
         # A CSV file does not say when the hold expires.
         new.refusal(3, "recover", source, "--guess")
-        assert finals(ledger, one, two, three, shop) == [70, 10, 0, 20]
+        assert finals(ledger, one, two, three, shop) == [70, 10, 5, 20]
         assert new.report("recover", "lost")["refused"] == []
         new.run("set", "--reset", "recovering")
         assert [ledger.group(it) for it in groups] == told

@@ -31,12 +31,12 @@ def send(ledger, payer, payee, amount, **more):
 
 
 @contextmanager
-def restored(tmp_path):
+def restored(tmp_path, *flags):
     for name in ["secrets", *"abc"]:
         shutil.rmtree(tmp_path / name)
     (tmp_path / "cluster.toml").unlink()
     with Fleet(BINARY, tmp_path) as new:
-        new.init("--restore=backup")
+        new.init("--restore=backup", *flags)
         for name in new.machines:
             new.run("restore", "backup", f"--machine={name}", f"--dir={name}")
         new.up()
@@ -279,26 +279,27 @@ def test_restored_escrow_passes_a_ceiling_only_if_it_was_credited(tmp_path, is_t
         lost.run("backup", "backup")
         payment = send(ledger, 1, 2, 100)
         lost.run("export", "lost")
-    events = (tmp_path / "lost/events.jsonl").open()
-    [debit] = [it for it in events if json.loads(it)["type"] == "debited"]
-    (tmp_path / "debit.jsonl").write_text(debit)
+    events = (tmp_path / "lost/events.jsonl").read_text().splitlines(keepends=True)
+    [payer_shard] = [it["shard"] for it in map(json.loads, events) if it["type"] == "debited"]
+    own = [it for it in events if json.loads(it)["shard"] == payer_shard]
+    (tmp_path / "debit.jsonl").write_text("".join(own[:-1]))
 
     with restored(tmp_path) as new:
         ledger = new.client()
         ledger.set_bounds(2, max=50)
-        assert new.report("recover", "debit.jsonl")["in_doubt"] == [payment.id]
+        assert f"no event tells the end of {payment.id}" in new.refusal(3, "recover", "debit.jsonl")
         ledger.issue(key="own", to=2, amount=7)
         with pytest.raises(TollgateError, match="recovering"):
             ledger.transfer(key="day", payer=2, payee=1, amount=ALL, up_to=True)
-        if is_told:
-            assert new.report("recover", "lost")["refused"] == []
+        report = new.report("recover", "lost" if is_told else "debit.jsonl", "--past-gaps")
+        assert (report["refused"], len(report["guessed"])) == ([], 0 if is_told else 1)
         new.run("set", "--reset", "recovering")
         ended = ledger.lookup(payment.id, wait="safe")
         assert ended.reason == (None if is_told else "payee_limit")
         assert finals(ledger, 1, 2) == ([0, 107] if is_told else [100, 7])
 
 
-def test_a_recovery_lends_only_what_a_wallet_may_have_owed(tmp_path):
+def test_an_ordinary_recovery_lends_only_what_a_wallet_may_have_owed(tmp_path):
     with Fleet(BINARY, tmp_path) as lost:
         lost.found()
         ledger = lost.client()
@@ -314,8 +315,8 @@ def test_a_recovery_lends_only_what_a_wallet_may_have_owed(tmp_path):
     (tmp_path / "part.jsonl").write_text("".join(lines))
 
     with restored(tmp_path) as new:
-        assert "lacks the money" in new.refusal(3, "recover", "part.jsonl", "--past-gaps")
-        assert finals(new.client(), 1) == [-5]
+        assert "are missing" in new.refusal(3, "recover", "part.jsonl")
+        assert finals(new.client(), 1) == [0]
         assert new.report("recover", "lost")["refused"] == []
         assert finals(new.client(), 1, 2) == [-15, 115]
 

@@ -609,7 +609,10 @@ async fn a_payroll_is_paid_once_although_its_runs_shard_could_not_ship() {
     dev.stop().await;
     mend();
 
-    let restored = store.restore(2, "").await;
+    let (restored, recover) = (store.start(2, "").await, format!("recover {}", store.words()));
+    restored.run(&recover).await.says(3, "run jan lacks");
+    restored.run(&format!("{recover} --past-gaps")).await.says(0, "0 refused");
+    restored.run("set --reset recovering").await.says(0, "");
     restored.run(&format!("{pay} --from {second}")).await;
     restored.run(&format!("{pay}uary --from {first}")).await.says(3, "repeat");
     restored.run(&format!("{pay} --from {first}")).await.says(0, "paid earlier: 1 row");
@@ -658,10 +661,11 @@ async fn pay_and_lose_the_end(
     dev: Dev,
     (payer, payee): (WalletId, WalletId),
 ) -> Outcome {
-    let slow = FaultRequest { hold_ms: Some(2_500), ..FaultRequest::new(Action::SlowDisk, 0) };
+    let slow = FaultRequest { hold_ms: Some(7_000), ..FaultRequest::new(Action::SlowDisk, 0) };
     dev.fault_with(slow).await.unwrap();
     let (_, payment) = dev.pay(payer, payee, 7, Tier::Fast).await;
-    sleep(Duration::from_millis(1_800)).await;
+    // A recovery leaves out a payment without an end if that is in the store's last seconds.
+    sleep(Duration::from_millis(6_000)).await;
     let mend = block(&store.folder_of(1));
     let told = payment.settled().await.unwrap();
     drop(dev);
@@ -682,7 +686,7 @@ async fn a_completed_payment_is_not_refunded_because_its_payees_shard_lags() {
     mend_payees();
 
     let (dev, recover) = (store.start(2, "").await, format!("recover {}", store.words()));
-    dev.run(&recover).await.says(3, "may lack its payee's opening");
+    dev.run(&recover).await.says(3, "no event tells the end of");
     assert_eq!(status_of(&dev, &told.transfer).await, None);
     dev.client.open([payee]).await.unwrap();
     dev.run(&format!("{recover} --past-gaps")).await.says(0, "0 refused");
@@ -710,7 +714,10 @@ async fn a_run_that_is_made_from_its_paid_rows_can_be_finished() {
     dev.stop().await;
     mend();
 
-    let dev = store.restore(2, "").await;
+    let (dev, last) = (store.start(2, "").await, format!("recover {} --past-gaps", store.words()));
+    dev.run(&last).await.says(3, "--trust-hold");
+    dev.run(&format!("{last} --trust-hold {payer}:jan.hold1")).await.says(0, "0 refused");
+    dev.run("set --reset recovering").await.says(0, "");
     assert_eq!(dev.finals(payees).await, [10, 0]);
     let rows = format!("to,amount\n{},10\n{},20\n", payees[0], payees[1]);
     fs::write(store.path("jan.csv"), rows).unwrap();
@@ -761,7 +768,7 @@ async fn a_returned_payment_is_not_completed_because_its_payees_shard_lags() {
     dev.run("set --reset recovering").await.says(0, "");
     assert_eq!(status_of(&dev, &told.transfer).await, None);
     assert_eq!(dev.finals([payer, payee]).await, [100, 0]);
-    recovered.says(3, "the store lacks its end");
+    recovered.says(3, "no event tells the end of");
 }
 
 /// The closing is later than the end of a busy shard's log, so a recovery leaves it out.

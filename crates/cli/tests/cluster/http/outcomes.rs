@@ -1,6 +1,6 @@
 //! `tollgate recover`: every recorded outcome comes back as it was (bugs 433 and 472).
 
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -66,6 +66,11 @@ impl Kept {
             assert_eq!(self.read(&format!("now/{name}")), self.read(&format!("lost/{name}")));
         }
     }
+}
+
+/// The IDs in a list of a report.
+fn ids_in(list: &Value) -> BTreeSet<String> {
+    list.as_array().unwrap().iter().map(|it| it["id"].as_str().unwrap().into()).collect()
 }
 
 async fn end_recovery(dev: &Dev) {
@@ -289,7 +294,7 @@ async fn a_backups_escrow_ends_as_it_did_however_its_payees_then_stood() {
 }
 
 #[tokio::test]
-async fn escrow_without_a_stated_end_waits_for_the_end_of_the_recovery() {
+async fn a_payment_without_a_stated_end_waits_for_the_last_run() {
     let dev = Dev::start(2, 1).await;
     let (bob, dan) = (dev.wallet(1, 0).await, dev.wallet(0, 9).await);
     let (kept, mut ids) = strand(&dev, &[bob]).await;
@@ -297,18 +302,19 @@ async fn escrow_without_a_stated_end_waits_for_the_end_of_the_recovery() {
 
     let dev = kept.lose(dev).await;
     let names = Vec::from_iter(ids.iter().map(ToString::to_string));
-    has(
-        &kept.recover(&dev, "lost").await.says(0, "").json(),
-        json!({"recovered": 1, "in_doubt": names}),
-    );
-    assert_eq!(dev.finals([bob, dan]).await, [0, 0]);
-    end_recovery(&dev).await;
+    let report = kept.recover(&dev, "lost").await.says(3, "--past-gaps").json();
+    has(&report, json!({"recovered": 0, "in_doubt": [names[0]], "left_out_count": 1}));
+    has(&report["left_out"][0], json!({"id": names[1]}));
+    assert_eq!(dev.finals([bob, dan]).await, [0, 9]);
+    let report = kept.recover(&dev, "lost --past-gaps").await.says(0, "").json();
+    has(&report, json!({"recovered": 1, "in_doubt": []}));
+    assert_eq!(ids_in(&report["guessed"]), BTreeSet::from_iter(names));
     assert_eq!(ends(&dev, &ids).await, ["completed"; 2]);
     dev.assert_balanced().await;
 }
 
 #[tokio::test]
-async fn what_the_events_do_not_support_is_refused_by_name_until_they_do() {
+async fn what_the_events_do_not_support_is_left_out_by_name_until_they_do() {
     let dev = Dev::start(2, 1).await;
     let http = Http::new(&dev);
     let kept = Kept::backup(&dev).await;
@@ -326,16 +332,13 @@ async fn what_the_events_do_not_support_is_refused_by_name_until_they_do() {
 
     let dev = kept.lose(dev).await;
     // Shard 1's own events end early, so the last two payments show only as credits.
-    kept.select("some", |it| it["key"] != "first" && (it["shard"] == 0 || it["key"] == "funds"));
+    let is_early = |it: &Value| it["key"] == "funds" || it["key"].is_null();
+    kept.select("some", |it| it["key"] != "first" && (it["shard"] == 0 || is_early(it)));
     let report = kept.recover(&dev, "some").await.says(3, "").json();
-    let mut refused =
-        Vec::from_iter(report["refused"].as_array().unwrap().iter().map(|it| it["id"].as_str()));
-    refused.sort();
-    let expected =
-        ["1:order", "2:cart", "2:parcel", "2:rest", "the closing of 2", "the end of 2:cart"];
-    assert_eq!(refused, expected.map(Some));
+    let expected = ["1:last", "1:order", "2:cart", "2:parcel", "2:rest", "the closing of 2"];
+    assert_eq!(ids_in(&report["left_out"]), expected.map(String::from).into());
     assert_ne!(report["gaps"], json!([]));
-    assert_eq!(dev.finals([1, 4].map(|it| WalletId::new(it).unwrap())).await, [93, 7]);
+    assert_eq!(dev.finals([1, 4].map(|it| WalletId::new(it).unwrap())).await, [100, 0]);
 
     kept.recover(&dev, "lost").await.says(0, "");
     kept.assert_like_lost(&dev).await;
@@ -352,15 +355,16 @@ async fn malformed_events_change_nothing_and_a_decided_id_is_not_overruled() {
     let dev = kept.lose(dev).await;
     let events = kept.read("lost/events.jsonl");
     let last = events.lines().last().unwrap();
+    let step = |name: &str, number: u64, amount: u64| {
+        let changes = json!({"type": name, "number": number, "amount": amount, "debit": null});
+        with(serde_json::from_str(last).unwrap(), changes).to_string()
+    };
     for (bad, why) in [
         (last[..last.len() / 2].to_owned(), "line"),
         (last.replace("\"completed\"", "\"paid\""), "line"),
         (last.replace("\"amount\":10", "\"amount\":-10"), "line"),
         (last.replace("\"amount\":10", "\"amount\":11"), "two histories"),
-        (
-            last.replace("\"amount\":10", "\"amount\":11").replace("\"number\":", "\"number\":9"),
-            "contradict",
-        ),
+        (step("credited", 90, 10) + "\n" + &step("debited", 91, 11), "contradict"),
         (last.replace("\"shard\":0", "\"shard\":1"), "number of shards"),
     ] {
         fs::write(kept.path("bad"), format!("{events}{bad}\n")).unwrap();
@@ -371,10 +375,17 @@ async fn malformed_events_change_nothing_and_a_decided_id_is_not_overruled() {
     Http::new(&dev).pay("a", alice, bob, 1, "safe").await;
     let refused =
         json!([{"id": format!("{alice}:a"), "reason": "another transfer has its ID here"}]);
+    // Under another number, the last event decides its ID a second time.
+    let again =
+        last.replace("\"amount\":10", "\"amount\":11").replace("\"number\":", "\"number\":9");
+    fs::write(kept.path("twice"), format!("{events}{again}\n")).unwrap();
     has(
-        &kept.recover(&dev, "lost").await.says(3, "").json(),
-        json!({"recovered": 1, "refused": refused}),
+        &kept.recover(&dev, "twice").await.says(3, "").json(),
+        json!({"recovered": 0, "refused": refused}),
     );
+    let report = kept.recover(&dev, "twice --past-gaps").await.says(3, "").json();
+    assert_eq!(ids_in(&report["refused"]), ["a", "b"].map(|key| format!("{alice}:{key}")).into());
+    assert_eq!(dev.finals([alice, bob]).await, [89, 11]);
 }
 
 #[tokio::test]
@@ -484,7 +495,8 @@ async fn a_leg_that_was_on_its_way_back_holds_up_no_recorded_payment() {
         .to_owned();
     let number = serde_json::from_str::<Value>(&refund).unwrap()["number"].as_u64();
     kept.select("some", |it| it["shard"] == 1 || it["number"].as_u64() < number);
-    has(&kept.recover(&dev, "some").await.says(0, "").json(), json!({"in_doubt": []}));
+    kept.recover(&dev, "some").await.says(3, "no event tells the end of 2:order");
+    has(&kept.recover(&dev, "some --past-gaps").await.says(0, "").json(), json!({"in_doubt": []}));
     kept.assert_like_lost(&dev).await;
 }
 
@@ -515,10 +527,11 @@ async fn later_events_leave_room_for_earlier_ones_and_a_freeze_outlasts_both() {
     kept.select("later", |it| it["number"].as_u64() > Some(earlier));
     kept.recover(&dev, "later").await.says(3, "--past-gaps");
     kept.recover(&dev, "earlier").await.says(0, "");
+    kept.recover(&dev, &format!("later {}", kept.path("earlier"))).await.says(0, "");
+    kept.recover(&dev, "earlier").await.says(0, "");
     let late = json!({"frozen": false, "freeze_version": 1});
     Http::new(&dev).send("PATCH /v1/wallets/3", late).await.problem(409, "conflict");
     assert!(dev.balance(WalletId::new(3).unwrap()).await.frozen);
-    dev.run(&format!("recover {} --past-gaps", kept.path("later"))).await.says(0, "");
     kept.assert_like_lost(&dev).await;
 }
 
