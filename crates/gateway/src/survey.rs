@@ -279,6 +279,7 @@ pub fn idle_follower() -> ReplicaStatus {
         diverged: false,
         keeps_mark: true,
         is_disk_full: false,
+        room: None,
         is_reconciled: true,
         resharding: None,
         settings: Default::default(),

@@ -24,6 +24,9 @@ pub const FROZEN_MAX: usize = 8;
 /// Charges for bytes change in steps of about this part of a replica's share.
 const GRAINS_PER_SHARE: usize = 32;
 
+/// A full server is over its pool of wallets by up to this part, and its successor must be able to copy them.
+const OVERSHOOT: usize = 32;
+
 /// The sizes of a server's pools.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pools {
@@ -31,7 +34,7 @@ pub struct Pools {
     pub log_bytes: usize,
     /// For what leaders hold on behalf of clients.
     pub request_bytes: usize,
-    /// For the books of all replicas, in wallets.
+    /// For the books of all replicas, in wallets. It is `usize::MAX` for a server without a budget.
     pub wallets: usize,
     /// How many snapshots are fetched at a time, and how many are sent. As many again are sent to
     /// replicas that a majority needs, and as many again to those whose shards have stalled for them.
@@ -61,6 +64,7 @@ pub(crate) struct Budget {
     request_bytes: Sum,
     size_in_wallets: Sum,
     wallets: Sum,
+    incoming_wallets: Sum,
     frozen: Sum,
     snapshot_transfers: Sum,
     needed_snapshot_transfers: Sum,
@@ -109,9 +113,13 @@ impl Budget {
     /// The allowance of a replica that is charged with `own`.
     pub fn allowance(&self, node: Node, own: &Charge) -> Allowance {
         let replicas = self.replicas.get();
+        let wallets_max = self.pools.wallets;
+        let may_double = self.size_in_wallets.get() <= wallets_max / 2;
         if replicas == 1 {
-            return Allowance::UNLIMITED;
+            return Allowance { may_double, wallets_max, ..Allowance::UNLIMITED };
         }
+        let others = (self.wallets.get() + self.incoming_wallets.get())
+            .saturating_sub(own.usage.wallets + own.usage.incoming_wallets);
         let Pools { log_bytes, request_bytes, copies, .. } = self.pools;
         let has_turn =
             own.usage.fetch.is_some() && self.fetchers().first(copies).any(|it| it == node);
@@ -121,7 +129,11 @@ impl Budget {
             log_bytes: limit(log_bytes, self.borrowed_log_bytes.get()),
             request_bytes: limit(request_bytes, self.request_bytes.get()),
             room: self.room(),
-            may_double: self.size_in_wallets.get() <= self.pools.wallets / 2,
+            may_double,
+            wallets_max,
+            spare_wallets: wallets_max
+                .saturating_add(wallets_max / OVERSHOOT)
+                .saturating_sub(others),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             snapshot_transfers: copies
@@ -164,6 +176,7 @@ impl Budget {
         self.request_bytes.replace(old.usage.request_bytes, usage.request_bytes);
         self.size_in_wallets.replace(old.usage.size_in_wallets, usage.size_in_wallets);
         self.wallets.replace(old.usage.wallets, usage.wallets);
+        self.incoming_wallets.replace(old.usage.incoming_wallets, usage.incoming_wallets);
         self.frozen.replace(old.usage.is_frozen.into(), usage.is_frozen.into());
         self.snapshot_transfers.replace(old.usage.snapshot_transfers, usage.snapshot_transfers);
         self.needed_snapshot_transfers

@@ -126,6 +126,8 @@ pub enum Stop {
     /// Another disk has claimed its seat, and that disk's process may be dead. Start it again, so that
     /// it can claim the seat in its turn.
     Superseded,
+    /// Its copy of the history does not fit on the disk. Delete that before it is started again.
+    OutOfRoom,
     /// It has broken an invariant, or its archive has failed. It may be started again from its disk.
     Failed(String),
 }

@@ -10,7 +10,7 @@ use futures::{
 };
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
-use tollgate_client::Client;
+use tollgate_client::{Client, Options};
 use tollgate_ledger::Versions;
 use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role, upgrade};
 
@@ -27,6 +27,17 @@ pub(crate) async fn statuses(
         _ => None,
     };
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// The status of the joiner for `node`, if there is one and it answers. It knows only the root token.
+pub(crate) async fn joiner_status(
+    cluster: &Cluster,
+    options: &Options,
+    node: Node,
+) -> Option<ReplicaStatus> {
+    let view = cluster.seen_from(&cluster.joiner_of(node)?.machine);
+    let client = Client::new(view, Options { follows_moves: false, ..options.clone() }).ok()?;
+    statuses(&client, [node]).await.pop()
 }
 
 /// Fails if this program is too old or too new for the cluster. A new folder cannot tell that, so it

@@ -41,6 +41,10 @@ pub struct Allowance {
     pub room: Room,
     /// Whether its server could hold all its books twice, as it may have to for a while when the shards double.
     pub may_double: bool,
+    /// What its server's budget holds of all books together, or `usize::MAX` if there is no budget.
+    pub wallets_max: usize,
+    /// How many wallets it may copy from a peer, while it has none.
+    pub spare_wallets: usize,
     /// Whether it may freeze its books for a snapshot of its own.
     pub may_freeze: bool,
     /// Whether it may fetch a snapshot from a peer.
@@ -61,6 +65,8 @@ impl Allowance {
         request_bytes: usize::MAX,
         room: Room::WalletsAndHolds,
         may_double: true,
+        wallets_max: usize::MAX,
+        spare_wallets: usize::MAX,
         may_freeze: true,
         fetch: FetchTurn::Always,
         snapshot_transfers: usize::MAX,
@@ -80,6 +86,8 @@ pub struct Usage {
     pub size_in_wallets: usize,
     /// How much of that is wallets.
     pub wallets: usize,
+    /// About how many wallets it is copying, while it has none.
+    pub incoming_wallets: usize,
     /// Whether its books are frozen for a snapshot.
     pub is_frozen: bool,
     /// Set while it is fetching a snapshot, or has found a donor and waits to be allowed to.

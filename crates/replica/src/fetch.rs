@@ -129,6 +129,11 @@ impl Fetch {
         Some((self.donor_last_event?.saturating_sub(self.compared.last_event), pages))
     }
 
+    /// About how many wallets the books on their way have, if that is known yet.
+    pub fn expected_wallets(&self) -> Option<u64> {
+        self.binder.as_ref()?.1.expected_wallets()
+    }
+
     /// How long the next piece has been waiting for the donor's disk.
     pub fn disk_wait(&self, now: Instant) -> Duration {
         self.reading_since.map_or(Duration::ZERO, |since| now - since)

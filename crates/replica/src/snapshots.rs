@@ -141,6 +141,16 @@ impl Snapshots {
         has_found || self.fetch.is_some() || self.fetched.is_some()
     }
 
+    /// Whether it is fetching, or would if it had a donor and a turn.
+    pub fn wants_copy(&self) -> bool {
+        self.search.is_some() || self.fetch.is_some()
+    }
+
+    /// About how many wallets the books on their way have, if that is known yet.
+    pub fn expected_wallets(&self) -> Option<u64> {
+        self.fetch.as_ref()?.expected_wallets()
+    }
+
     /// A peer's books that have yet to replace ours.
     pub fn fetched_books(&self) -> Option<&Books> {
         self.fetched.as_ref().map(|fetched| &fetched.books)

@@ -29,7 +29,9 @@ use tracing::{info, warn};
 
 use self::effects::Turn;
 use crate::{
-    Answer, Exit, Order, doubling,
+    Answer, Exit, Order,
+    disk_room::Reading,
+    doubling,
     events::{Event, Notifier},
     lifecycle::{Lifecycle, Loaded},
     log_writer::LogWriter,
@@ -68,7 +70,7 @@ pub struct EventLoop {
     pub copy_runner: doubling::Runner,
     pub host: Host<DiskArchive>,
     pub memory: MemoryBudget,
-    pub is_disk_full: bool,
+    pub disk: Option<Reading>,
     pub network: Sockets<PeerMessage>,
     pub gossip: GossipFilter<Option<PeerId>>,
     pub overload: Overload,
@@ -257,16 +259,14 @@ impl EventLoop {
                 Some(Event::WhoIsLoading(answer)) => {
                     _ = answer.send(self.lifecycle.loading().collect())
                 }
-                Some(Event::DiskFull(is_full)) => self.set_disk_full(is_full),
+                Some(Event::Disk(reading)) => {
+                    for replica in self.host.replicas_mut() {
+                        replica.set_disk(reading.is_full(), reading.room_of(replica.node()));
+                    }
+                    self.disk = Some(reading);
+                }
                 Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }
-        }
-    }
-
-    fn set_disk_full(&mut self, is_full: bool) {
-        self.is_disk_full = is_full;
-        for node in Vec::from_iter(self.host.replicas().map(|it| it.node())) {
-            self.host.replica_mut(node).expect("it runs").set_disk_full(is_full);
         }
     }
 
@@ -281,7 +281,9 @@ impl EventLoop {
         let (dir, host) = (self.lifecycle.dir().into(), self.machine.host.clone());
         let check = doubling::check(self.copy_runner, self.store.preparation().clone(), dir, host);
         loaded.replica.set_doubling_check(check);
-        loaded.replica.set_disk_full(self.is_disk_full);
+        if let Some(disk) = &self.disk {
+            loaded.replica.set_disk(disk.is_full(), disk.room_of(node));
+        }
         self.network.get().add_seat(loaded.replica.cluster(), node)?;
         self.host.start(self.lifecycle.note_started(clock::now(), loaded));
         Ok(())

@@ -36,8 +36,8 @@ pub enum Event {
     Order(Order, Sender<Answer>),
     /// Before that, it is asked which replicas are not running yet.
     WhoIsLoading(Sender<Vec<Node>>),
-    /// Whether the server's volume is full has changed.
-    DiskFull(bool),
+    /// The server's volume has been looked at.
+    Disk(crate::disk_room::Reading),
     /// A thread has panicked, and somebody may be waiting for its work.
     ThreadDied,
 }

@@ -14,16 +14,17 @@
 //! | `snapshot` | saving the other snapshots, at leisure                                    |
 //! | `watch`    | noticing that the cluster file has changed                                |
 //! | `orders`   | noticing what an operator has said of the disk                            |
+//! | `disk ...` | watching the room on the volume, and measuring the replicas' folders      |
 //! | `store`    | shipping the log to an object store, and `store-bases` the books          |
 //! | `dns`      | one lookup of a host's name                                               |
 
 mod boot;
 mod cgroup;
+mod disk_room;
 mod donors;
 mod doubling;
 mod event_loop;
 mod events;
-mod full_disk;
 mod lifecycle;
 mod log_writer;
 pub mod loops;

@@ -107,6 +107,8 @@ struct Seat {
     /// The view with which it was last loaded.
     cluster: Option<Arc<Cluster>>,
     failures: u32,
+    /// Set if what it has copied is to be deleted before its next start.
+    is_out_of_room: bool,
 }
 
 enum State {
@@ -154,7 +156,8 @@ impl Lifecycle {
         self.is_settled = false;
         let is_served = |it: &Node| self.event_loop.serves(it.shard, cluster.shard_count());
         for node in self.server.nodes(&self.view).into_iter().filter(is_served) {
-            let new = Seat { state: State::Down(now), cluster: None, failures: 0 };
+            let new =
+                Seat { state: State::Down(now), cluster: None, failures: 0, is_out_of_room: false };
             self.seats.entry(node).or_insert(new);
         }
     }
@@ -173,20 +176,26 @@ impl Lifecycle {
                 self.server.runs(&self.view, node) && self.view.is_on(node, &self.machine);
             if is_ours {
                 (seat.state, seat.cluster) = (State::Loading, Some(self.view.clone()));
-                due.push(node);
+                due.push((node, seat.is_out_of_room));
             }
             is_ours
         });
         self.is_settled = self.loading().count() == 0;
         // A shard's first seat is to lead it, and must keep up for a while before it may. The rest go
         // by shard, so that machines which start together give each shard all its replicas together.
-        due.sort_by_key(|node| (node.seat != 0, node.shard));
-        for node in due {
+        due.sort_by_key(|(node, _)| (node.seat != 0, node.shard));
+        for (node, drops_copy) in due {
             let (view, machine) = (self.view.clone(), self.machine.clone());
             let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
             let (donors, leaves_old) = (self.donors.clone(), self.leaves_old_version);
             self.threads.loaders.run(move || {
-                let loaded = load((&store, &donors), cluster, (&view, &machine), node, leaves_old);
+                let dropped = if drops_copy { store.drop_copy(&view, node) } else { Ok(0) };
+                let loaded = dropped.map_err(anyhow::Error::from).and_then(|bytes| {
+                    let mut loaded =
+                        load((&store, &donors), cluster, (&view, &machine), node, leaves_old)?;
+                    loaded.replica.note_dropped_copy(bytes);
+                    Ok(loaded)
+                });
                 let context = || format!("cannot run replica {node} in {}", dir.display());
                 Event::Loaded(node, loaded.with_context(context))
             });
@@ -212,7 +221,9 @@ impl Lifecycle {
         let (node, notifier) = (replica.node(), self.notifier.clone());
         replica.archive_mut().set_waker(move || _ = notifier.send(Event::ArchiveChanged(node)));
         let (snapshots, archive) = (Arc::new(Mutex::new(snapshots)), replica.archive().handle());
-        self.seat(node).state = State::Running { since: now, snapshots, archive, folder };
+        let seat = self.seat(node);
+        seat.state = State::Running { since: now, snapshots, archive, folder };
+        seat.is_out_of_room = false;
         replica
     }
 
@@ -246,6 +257,12 @@ impl Lifecycle {
             Stop::Superseded => {
                 let pause = self.restart_later(now, node);
                 warn!(%node, "another data folder has claimed this seat; claiming it back in {pause:?}");
+                return Ok(());
+            }
+            Stop::OutOfRoom => {
+                seat.is_out_of_room = true;
+                warn!(%node, "the disk has no room for this replica's copy, so that is deleted");
+                self.restart_later(now, node);
                 return Ok(());
             }
             Stop::Failed(why) => anyhow!(why),
@@ -349,7 +366,10 @@ fn load(
         handle.make_durable(0)?;
         bail!("what is on its disk breaks an invariant");
     };
-    let replica = replica?;
+    let mut replica = replica?;
+    if folder.has_history_aside()? {
+        replica.note_repair();
+    }
     info!(port, ?disk, snapshot = snapshot.index, applied = replica.applied().index, "loaded");
     Ok(Box::new(Loaded { replica, snapshots, folder }))
 }

@@ -164,6 +164,15 @@ impl<A: Archive> Store<A> {
         crate::unreadable::give_up(&folder.0, can_be_rebuilt)
     }
 
+    /// Deletes the history that a replica without a snapshot has copied so far, and gives its size.
+    /// The replica must not be open.
+    pub fn drop_copy(&self, cluster: &Cluster, node: Node) -> Result<u64> {
+        let id = GroupId::new(cluster, node)?;
+        let folder = self.claim_folder(id, &folder_name(&self.0.server, id))?;
+        let has_books = crate::snapshot::index(&*folder.0)? > 0;
+        Ok(if has_books { 0 } else { folder.0.drop_history()? })
+    }
+
     /// Reads back entries that an open replica has evicted. It waits for the disk. After an error
     /// the server must stop.
     pub fn read_log(&self, node: Node, read: Read) -> Result<Vec<Entry>> {
@@ -297,6 +306,12 @@ pub(crate) fn replica_name(GroupId { node, generation }: GroupId) -> String {
 
 pub(crate) fn node_of_folder(name: &str) -> Option<Node> {
     name.split_once("-g").map_or(name, |(node, _)| node).parse().ok()
+}
+
+/// The seat and the generation that a replica's folder is named after.
+pub(crate) fn seat_of_folder(name: &str) -> Option<(Node, u32)> {
+    let (node, generation) = name.split_once("-g").unwrap_or((name, "0"));
+    Some((node.parse().ok()?, generation.parse().ok()?))
 }
 
 fn is_folder_name(name: &str) -> bool {

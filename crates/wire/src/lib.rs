@@ -26,6 +26,7 @@ mod reply;
 mod request;
 mod reshard;
 mod reverts;
+mod room;
 mod run;
 mod settings;
 pub mod spare;
@@ -64,6 +65,7 @@ pub use reply::{
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
 pub use reshard::{ReshardOrder, Resharding};
 pub use reverts::RevertRuns;
+pub use room::{DiskRoom, Lack, RoomStatus};
 pub use run::{RunAction, RunRequest};
 pub use settings::Settings;
 pub use statement::{Order, Statement, StatementLine, StatementQuery};

@@ -57,6 +57,9 @@ pub struct ReplicaStatus {
     /// Whether its volume has no room, whatever other trouble it has.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// What it takes of its server's disk and memory, and what those have left.
+    #[serde(default)]
+    pub room: Option<crate::RoomStatus>,
     /// False if it has rejoined, but a restart would undo that. It gets no mark until it has a commit
     /// of a leader that serves, and a disk that was doubted needs one more sync to say that it is not.
     pub is_reconciled: bool,
@@ -78,6 +81,11 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// Its [trouble](Self::trouble), or the lack of room that is behind it.
+    pub fn worst_trouble(&self) -> Option<Trouble> {
+        self.room.and_then(|it| it.lack).map(Trouble::NoRoom).or_else(|| self.trouble.clone())
+    }
+
     /// Whether it has rejoined and earned its mark, so that its shard can count on it after a restart too.
     pub fn has_settled_in(&self) -> bool {
         self.role != Role::Rejoining && self.is_reconciled

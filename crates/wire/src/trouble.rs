@@ -77,6 +77,9 @@ pub enum Trouble {
     Refused,
     /// Its volume has no room left, so it stops whenever it must extend a file.
     DiskFull,
+    /// It needs a copy of its shard, for which its server has no room. Version 19 cannot read this, so it
+    /// travels as [`RoomStatus::lack`](crate::RoomStatus::lack).
+    NoRoom(crate::Lack),
 }
 
 /// Why a disk is doubted.
@@ -97,6 +100,7 @@ impl Trouble {
             Self::Unreachable => "unreachable",
             Self::Refused => "refused",
             Self::DiskFull => "disk_full",
+            Self::NoRoom(_) => "no_room",
             Self::NoMajority { .. } => "no_majority",
             Self::Grace { .. } => "grace",
             Self::Strict { .. } => "strict",
@@ -137,6 +141,10 @@ impl Trouble {
             }
             Self::DiskFull => {
                 "Make room, but never by deleting the log or the files of a replica that is in use."
+            }
+            Self::NoRoom(_) => {
+                "Give its machine that room, and the copy goes on by itself. Or give the seat to \
+                 another machine with `tollgate move`."
             }
             Self::Refused => "Ask with the root token, which even an empty replica knows.",
             Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
@@ -312,6 +320,9 @@ impl fmt::Display for Trouble {
                 );
             }
             Self::SlowDisk { ms } => return write!(f, "Its disk has taken {ms} ms over one sync."),
+            Self::NoRoom(lack) => {
+                return write!(f, "It cannot copy its shard, since its machine needs {lack}.");
+            }
             Self::DiskFull => ("Its disk is full.", &[]),
             Self::ArchiveBehind => ("Its archive does not keep up with its events.", &[]),
             Self::SlowSnapshot { ms } => {

@@ -517,6 +517,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             diverged: false,
             keeps_mark: true,
             is_disk_full: false,
+            room: None,
             is_reconciled: true,
             leader,
             counters: Counters::default(),

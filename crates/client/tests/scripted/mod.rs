@@ -100,6 +100,7 @@ pub fn status(leader: LeaderStatus) -> ReplicaStatus {
         diverged: false,
         keeps_mark: true,
         is_disk_full: false,
+        room: None,
         is_reconciled: true,
         leader: Some(leader),
         counters: Default::default(),

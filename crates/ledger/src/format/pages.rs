@@ -310,6 +310,12 @@ impl Binder {
         self.pages
     }
 
+    /// About how many wallets the books have, once enough pages have come to tell.
+    pub fn expected_wallets(&self) -> Option<u64> {
+        let buckets = self.pages.checked_sub(1).filter(|&it| it >= BUCKETS / 16)?;
+        Some(self.wallets.len() as u64 * BUCKETS as u64 / buckets as u64)
+    }
+
     /// Takes the next page.
     pub fn add(&mut self, page: &[u8]) -> Result<(), BadPage> {
         self.add_changed(page, iter::empty())

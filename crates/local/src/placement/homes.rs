@@ -169,7 +169,7 @@ mod tests {
         for replicas in [3, 5] {
             let mut cluster = cluster("abcabcabcd", 30, replicas);
             let (up, leaving) = (cluster.machines[1..].to_vec(), nodes_on(&cluster, "m0"));
-            let steps = evacuate(&cluster, &leaving, &up, &[]).unwrap();
+            let steps = evacuate(&cluster, &leaving, &up, &[], Default::default()).unwrap();
             take(&mut cluster, &steps);
             assert_at_home(&cluster, &up);
         }

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tokio::time::sleep;
-use tollgate_client::Client;
+use tollgate_client::{Client, Options};
 use tollgate_wire::{CopyProgress, Move, Node, ReplicaStatus, Reply, Request, Role, Trouble};
 
 use super::{POLL, wait_until_up};
@@ -28,6 +28,9 @@ const HUNG_SYNC_MS: u64 = 10_000;
 /// A replica that is in trouble at this many looks in a row counts as stuck.
 const TROUBLED_LOOKS_MAX: u32 = 10;
 
+/// A copy that has no room at this many looks is given up. Its machine has deleted it by then.
+const ROOMLESS_LOOKS_MAX: u32 = 6;
+
 /// A seat that must move before the others of its shard.
 pub(super) struct Blocker {
     pub node: Node,
@@ -35,8 +38,10 @@ pub(super) struct Blocker {
     pub is_stuck: bool,
 }
 
+#[derive(Clone)]
 pub(super) struct OneMove {
     pub client: Client,
+    pub options: Options,
     pub node: Node,
     pub say: fn(String),
 }
@@ -95,7 +100,7 @@ impl OneMove {
             // A trouble that most have, as under a heavy load, is no reason to change places.
             let are_most_well = well.len() > self.seats().count() / 2;
             for (&node, looks) in later.iter().zip(&mut troubled_looks) {
-                let other = Self { node, client: self.client.clone(), say: self.say };
+                let other = Self { node, ..self.clone() };
                 let is_troubled = are_most_well && well.iter().all(|it| it.node != node);
                 *looks = if is_troubled { *looks + 1 } else { 0 };
                 let is_stuck = *looks >= TROUBLED_LOOKS_MAX;
@@ -113,6 +118,34 @@ impl OneMove {
         while !self.client.cluster().has_removed(machine) {
             sleep(WATCH_INTERVAL).await;
             self.learn_cluster().await;
+        }
+    }
+
+    /// Returns once machine `to` has long had no room for the copy. If the old replica still has the seat,
+    /// it keeps it.
+    pub async fn lack_of_room(&self, to: &str) -> anyhow::Error {
+        let (node, mut looks) = (self.node, 0);
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            let cluster = self.client.cluster();
+            let is_joining = cluster.joiner_of(node).is_some_and(|it| it.machine == to);
+            let status = match is_joining {
+                true => survey::joiner_status(&cluster, &self.options, node).await,
+                false if cluster.is_on(node, to) => {
+                    survey::statuses(&self.client, [node]).await.pop()
+                }
+                false => None,
+            };
+            let Some(room) = status.and_then(|it| it.room) else { continue };
+            looks = room.lack.map_or(0, |_| looks + 1);
+            let Some(lack) = room.lack.filter(|_| looks >= ROOMLESS_LOOKS_MAX) else { continue };
+            if is_joining && let Err(error) = self.call_off().await {
+                (self.say)(format!("The move of replica {node} goes on waiting: {error:#}"));
+            }
+            return anyhow!(
+                "replica {node} has no room on machine {to}, which needs {lack}; make room and run \
+                 this again, or move {node} to another machine"
+            );
         }
     }
 

@@ -15,7 +15,7 @@ use tollgate_ledger::{Archive, Grant, Scope, TokenLimits};
 use tollgate_shard::Leader;
 use tollgate_wire::{
     Call, Cluster, Fault, Gate, LeaderStatus, Move, Needs, Node, Refusal, ReplicaStatus, Reply,
-    Request, Role, Trouble, frame::BLOCK_CALLS_MAX,
+    Request, Role, RoomStatus, Trouble, frame::BLOCK_CALLS_MAX,
 };
 
 use crate::{
@@ -338,6 +338,7 @@ impl<A: Archive> Replica<A> {
         let books = self.books();
         // Consensus may have moved on to a later term since the last poll.
         let leader = self.leader.as_ref().filter(|leader| self.leads_in(leader.term()));
+        let wallets_max = self.allowance.wallets_max;
         ReplicaStatus {
             node: self.node,
             role: match self.consensus.role() {
@@ -362,6 +363,12 @@ impl<A: Archive> Replica<A> {
                 || self.consensus.recovering() == Some(Recovering::Diverged),
             keeps_mark: self.keeps_mark,
             is_disk_full: self.is_disk_full,
+            room: self.copy_room.disk.map(|disk| RoomStatus {
+                disk,
+                size_in_wallets: books.size_in_wallets(),
+                wallets_max: (wallets_max < usize::MAX).then_some(wallets_max as u64),
+                lack: self.lack(),
+            }),
             is_reconciled: self.consensus.would_outlast_a_restart(),
             resharding: doubling::resharding(self.cluster(), books, self.leader.as_ref()),
             leader: leader.map(|leader| LeaderStatus {

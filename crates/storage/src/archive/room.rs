@@ -26,10 +26,7 @@ const SETTLING_BYTES: u64 = 256 << 20;
 /// The claim lasts until the file is dropped.
 pub(super) fn claim(archive: &Path) -> io::Result<File> {
     let archive = archive.canonicalize()?;
-    let free = || {
-        let system = rustix::fs::statvfs(&archive)?;
-        Ok(system.f_bavail.saturating_mul(system.f_frsize))
-    };
+    let free = || Ok(crate::Volume::of(&archive)?.free_bytes);
     loop {
         if let Some(claim) = try_claim(&archive, free)? {
             return Ok(claim);

@@ -70,6 +70,16 @@ pub(crate) trait Files: Send + Sync {
         Ok(())
     }
 
+    /// Deletes this folder's archive, all at once as far as an opening can tell, and gives its size.
+    fn drop_history(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    /// Deletes what an interruption has left of that.
+    fn finish_dropping(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Whether another folder may have this very file, which must then not be written to.
     fn is_linked(&self, _name: &str) -> bool {
         false

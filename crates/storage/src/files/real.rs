@@ -20,6 +20,7 @@ use crate::{
     error::Result,
     fork::STAGED,
     recovery::ARCHIVE,
+    space::{self, DROPPED},
     unreadable::Source,
 };
 
@@ -216,6 +217,18 @@ impl Files for RealFiles {
             unless_absent(links::disown(&archive.join(tables)))?;
         }
         links::remove(&self.path.join(STAGED))
+    }
+
+    fn drop_history(&self) -> io::Result<u64> {
+        let history = self.path.join(ARCHIVE);
+        let bytes = space::folder_bytes(&history);
+        unless_absent(fs::rename(history, self.path.join(DROPPED)))?;
+        self.sync_names()?;
+        self.finish_dropping().map(|()| bytes)
+    }
+
+    fn finish_dropping(&self) -> io::Result<()> {
+        links::remove(&self.path.join(DROPPED))
     }
 
     fn is_linked(&self, name: &str) -> bool {

@@ -1,0 +1,99 @@
+//! How much of a disk the replicas take, and what they can give back.
+//!
+//! All of it reads the disk and takes its time, so none of it belongs on an event loop.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use tollgate_wire::{Node, ServerId};
+
+use crate::{archive, files::ASIDE, recovery::ARCHIVE, snapshot::SNAPSHOT, store::seat_of_folder};
+
+/// A history that is being deleted has this name, so that no opening finds a part of one.
+pub(crate) const DROPPED: &str = "dropped";
+/// The size of a folder with more files than this is estimated from so many.
+const SAMPLE_FILES: usize = 512;
+
+/// The size of a volume.
+#[derive(Clone, Copy, Debug)]
+pub struct Volume {
+    /// What an ordinary user may still write.
+    pub free_bytes: u64,
+    /// Its whole size.
+    pub bytes: u64,
+    /// How many more files it can hold.
+    pub free_files: u64,
+    /// How many it can hold in all, or 0 if it has no such limit.
+    pub files: u64,
+}
+
+impl Volume {
+    /// The volume that has this file or folder.
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let it = rustix::fs::statvfs(path)?;
+        let [free_bytes, bytes] = [it.f_bavail, it.f_blocks].map(|n| n.saturating_mul(it.f_frsize));
+        Ok(Self { free_bytes, bytes, free_files: it.f_favail, files: it.f_files })
+    }
+}
+
+/// A replica's folder on a real disk.
+pub struct ReplicaFolder {
+    /// Whose it is.
+    pub node: Node,
+    path: PathBuf,
+}
+
+impl ReplicaFolder {
+    /// Those in a server's folder. If a seat has several, the one of its latest generation is the last.
+    pub fn all(dir: &Path, server: &ServerId) -> Vec<Self> {
+        if let &ServerId::Replica(node) = server {
+            return vec![Self { node, path: dir.into() }];
+        }
+        let seat = |it: fs::DirEntry| Some((seat_of_folder(it.file_name().to_str()?)?, it.path()));
+        let mut seats = Vec::from_iter(entries(dir).filter_map(seat));
+        seats.sort_unstable();
+        seats.into_iter().map(|((node, _), path)| Self { node, path }).collect()
+    }
+
+    /// The size of its snapshot.
+    pub fn snapshot_bytes(&self) -> u64 {
+        fs::metadata(self.path.join(SNAPSHOT)).map_or(0, |it| it.len())
+    }
+
+    /// The size of its history. A copy of it would also have the files that it shares with another half.
+    pub fn history_bytes(&self) -> u64 {
+        folder_bytes(&self.path.join(ARCHIVE))
+    }
+
+    /// Deletes parts of a history that was set aside, until the volume has so much free. The index goes
+    /// first, and then the oldest events, but only those that the replica has since got from its peers.
+    pub fn trim_aside(&self, free_bytes: u64) -> io::Result<()> {
+        let aside = self.path.join(ASIDE).join(ARCHIVE);
+        if !fs::symlink_metadata(&aside).is_ok_and(|it| it.is_dir()) {
+            return Ok(());
+        }
+        for part in archive::replaced_parts(&aside, &self.path.join(ARCHIVE)) {
+            if Volume::of(&aside)?.free_bytes >= free_bytes {
+                break;
+            }
+            tracing::debug!("deleting {} to make room", part.display());
+            if part.is_dir() { fs::remove_dir_all(part) } else { fs::remove_file(part) }?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn entries(dir: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(dir).into_iter().flatten().flatten()
+}
+
+pub(crate) fn folder_bytes(dir: &Path) -> u64 {
+    let (folders, files): (Vec<_>, Vec<_>) =
+        entries(dir).partition(|it| it.file_type().is_ok_and(|it| it.is_dir()));
+    let step = files.len().div_ceil(SAMPLE_FILES).max(1);
+    let sample = files.iter().step_by(step).flat_map(fs::DirEntry::metadata).map(|it| it.len());
+    sample.sum::<u64>() * step as u64
+        + folders.iter().map(|it| folder_bytes(&it.path())).sum::<u64>()
+}
