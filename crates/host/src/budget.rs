@@ -16,16 +16,13 @@ use std::{
 };
 
 use tollgate_replica::{Allowance, FetchTurn, Room, Urgency, Usage};
-use tollgate_wire::Node;
+use tollgate_wire::{Node, RoomStatus};
 
 /// How many replicas may have their books frozen for a snapshot.
 pub const FROZEN_MAX: usize = 8;
 
 /// Charges for bytes change in steps of about this part of a replica's share.
 const GRAINS_PER_SHARE: usize = 32;
-
-/// A full server is over its pool of wallets by up to this part, and its successor must be able to copy them.
-const OVERSHOOT: usize = 32;
 
 /// The sizes of a server's pools.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,7 +129,7 @@ impl Budget {
             may_double,
             wallets_max,
             spare_wallets: wallets_max
-                .saturating_add(wallets_max / OVERSHOOT)
+                .saturating_add(wallets_max / RoomStatus::OVERSHOOT as usize)
                 .saturating_sub(others),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
@@ -220,4 +217,37 @@ impl Queue {
 
 fn share(pool_bytes: usize, replicas: usize) -> usize {
     pool_bytes / 2 / replicas.max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: Node = Node { shard: 0, seat: 0 };
+
+    /// A budget of 3,200 wallets, with replicas that have so many, and are copying so many.
+    fn charged<const N: usize>(replicas: [(usize, usize); N]) -> [Allowance; N] {
+        let budget = Budget::new(Pools { wallets: 3_200, ..Pools::default() });
+        let charges = replicas.map(|(wallets, incoming_wallets)| {
+            let usage =
+                Usage { wallets, size_in_wallets: wallets, incoming_wallets, ..Usage::default() };
+            let mut charge = Charge::default();
+            budget.add_replica();
+            budget.charge(NODE, &mut charge, usage);
+            charge
+        });
+        charges.map(|charge| budget.allowance(NODE, &charge))
+    }
+
+    /// Bug 553.
+    #[test]
+    fn a_servers_only_replica_needs_the_memory_for_a_doubling_too() {
+        assert_eq!([1_600, 1_601].map(|it| charged([(it, 0)])[0].may_double), [true, false]);
+    }
+
+    #[test]
+    fn a_copy_gets_what_its_neighbours_and_their_copies_leave_of_the_budget() {
+        let [_, first, second] = charged([(2_000, 0), (0, 1_000), (0, 0)]);
+        assert_eq!([first.spare_wallets, second.spare_wallets], [1_300, 300]);
+    }
 }

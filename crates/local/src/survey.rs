@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use tokio::time::sleep;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::Versions;
-use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role, upgrade};
+use tollgate_wire::{Cluster, Node, Placement, ReplicaStatus, Reply, Request, Role, upgrade};
 
 /// With a process for each replica, some of a machine's may be down while others run.
 pub(crate) const SAMPLE_PER_MACHINE: usize = 3;
@@ -35,7 +35,11 @@ pub(crate) async fn joiner_status(
     options: &Options,
     node: Node,
 ) -> Option<ReplicaStatus> {
-    let view = cluster.seen_from(&cluster.joiner_of(node)?.machine);
+    let (joiner, mut view) = (cluster.joiner_of(node)?, cluster.clone());
+    // A client dials only seats, and this one never shows its file to anybody.
+    let shard = &mut view.shards[usize::from(node.shard)];
+    shard.seats[usize::from(node.seat)] = Placement::first(&joiner.machine, joiner.port);
+    shard.joining = None;
     let client = Client::new(view, Options { follows_moves: false, ..options.clone() }).ok()?;
     statuses(&client, [node]).await.pop()
 }

@@ -15,6 +15,7 @@ use std::{
     collections::BTreeMap,
     mem,
     sync::Arc,
+    task::{Poll, ready},
     time::{Duration, Instant},
 };
 
@@ -39,8 +40,9 @@ const CALLERS_MAX: usize = 8;
 const TIDY_GAP: Duration = Duration::from_millis(50);
 
 /// Says why a server could not run the copy of a replica at this port, in words that follow the replica's name.
-/// If it could, it prepares with each snapshot of the near future.
-pub type DoublingCheck = Box<dyn Fn(u16) -> Option<String> + Send>;
+/// If it could, it prepares with each snapshot of the near future. It never waits for the disk, and is asked again
+/// while it is pending.
+pub type DoublingCheck = Box<dyn Fn(u16) -> Poll<Option<String>> + Send>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -190,7 +192,9 @@ impl Doubling {
         if !is_new && !self.preparing.is_over(own.now, fitness.has_snapshot_under_way) {
             return Message::Preparing(number);
         }
-        let obstacle = self.obstacle(own, fitness, port);
+        let Poll::Ready(obstacle) = self.obstacle(own, fitness, port) else {
+            return Message::Preparing(number);
+        };
         if is_new && obstacle.is_none() {
             self.preparing.begin(own.now, number);
             return Message::Preparing(number);
@@ -368,14 +372,21 @@ impl Doubling {
     }
 
     /// Why this replica is against a doubling now, in words that follow its name.
-    fn obstacle(&self, own: &Local<impl Archive>, fitness: &Fitness, port: u16) -> Option<String> {
+    fn obstacle(
+        &self,
+        own: &Local<impl Archive>,
+        fitness: &Fitness,
+        port: u16,
+    ) -> Poll<Option<String>> {
         let halted = own.leader.as_ref().and_then(|leader| leader.peers().halted().next());
         let is_unsteady =
             fitness.is_starting_or_stopping || awaits_halving(own.cluster(), own.books);
         // Its server's check comes second, since it begins to keep books in memory.
-        Some(if !fitness.has_memory {
+        Poll::Ready(Some(if !fitness.has_memory {
             "is on a server that cannot hold its wallets twice; raise its --memory".into()
-        } else if let Some(obstacle) = self.check.as_ref().and_then(|check| check(port)) {
+        } else if let Some(obstacle) =
+            ready!(self.check.as_ref().map_or(Poll::Ready(None), |check| check(port)))
+        {
             obstacle
         } else if let Some(trouble) = &fitness.trouble {
             format!("is in trouble: {trouble}")
@@ -385,8 +396,8 @@ impl Doubling {
             format!("has halted its channel with shard {peer}")
         } else {
             // A follower may have yet to apply what has put it right.
-            return Self::misfit(own, fitness).filter(|_| own.leader.is_some());
-        })
+            return Poll::Ready(Self::misfit(own, fitness).filter(|_| own.leader.is_some()));
+        }))
     }
 
     /// Hands the new cluster file to its own server and to every other. One that misses it hears from its peers.

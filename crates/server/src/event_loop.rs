@@ -67,7 +67,7 @@ pub struct EventLoop {
     /// Its machine, as the cluster file had it at the start.
     pub machine: Machine,
     pub is_shared: bool,
-    pub copy_runner: doubling::Runner,
+    pub inspector: doubling::Inspector,
     pub host: Host<DiskArchive>,
     pub memory: MemoryBudget,
     pub disk: Option<Reading>,
@@ -278,9 +278,7 @@ impl EventLoop {
         if !self.store.keeps_mark() {
             loaded.replica.note_no_mark();
         }
-        let (dir, host) = (self.lifecycle.dir().into(), self.machine.host.clone());
-        let check = doubling::check(self.copy_runner, self.store.preparation().clone(), dir, host);
-        loaded.replica.set_doubling_check(check);
+        loaded.replica.set_doubling_check(self.inspector.check_for(node));
         if let Some(disk) = &self.disk {
             loaded.replica.set_disk(disk.is_full(), disk.room_of(node));
         }

@@ -16,12 +16,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tollgate_consensus::{Position, Read};
 use tollgate_host::{SnapshotOrder, Stop};
 use tollgate_ledger::Unsummed;
 use tollgate_replica::{Boot, Replica, Snapshot};
-use tollgate_storage::{ArchiveHandle, DiskArchive, Folder, Opened, Snapshots, Store};
+use tollgate_storage::{
+    ArchiveHandle, DiskArchive, Folder, Opened, ReplicaFolder, Snapshots, Store,
+};
 use tollgate_wire::{Cluster, LoopId, Node, ServerId, clock};
 use tracing::{debug, error, info, warn};
 
@@ -188,9 +190,12 @@ impl Lifecycle {
             let (view, machine) = (self.view.clone(), self.machine.clone());
             let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
             let (donors, leaves_old) = (self.donors.clone(), self.leaves_old_version);
+            let server = self.server.clone();
             self.threads.loaders.run(move || {
                 let dropped = if drops_copy { store.drop_copy(&view, node) } else { Ok(0) };
                 let loaded = dropped.map_err(anyhow::Error::from).and_then(|bytes| {
+                    let folder = ReplicaFolder::of(&dir, &server, &view, node)?;
+                    give_up_shared_history((&store, &donors), &view, &folder)?;
                     let mut loaded =
                         load((&store, &donors), cluster, (&view, &machine), node, leaves_old)?;
                     loaded.replica.note_dropped_copy(bytes);
@@ -200,11 +205,6 @@ impl Lifecycle {
                 Event::Loaded(node, loaded.with_context(context))
             });
         }
-    }
-
-    /// The server's data folder.
-    pub fn dir(&self) -> &std::path::Path {
-        &self.dir
     }
 
     /// The replicas that are being loaded, or that wait for their next load.
@@ -335,6 +335,21 @@ impl Lifecycle {
     fn seat(&mut self, node: Node) -> &mut Seat {
         self.seats.get_mut(&node).expect("a seat is kept until its replica is down")
     }
+}
+
+/// A history in which two replicas have written cannot be believed. It is set aside once the peers can supply another.
+fn give_up_shared_history(
+    (store, donors): (&Store, &Donors),
+    view: &Cluster,
+    folder: &ReplicaFolder,
+) -> Result<()> {
+    let Some(other) = folder.sharer_of_history() else { return Ok(()) };
+    let why = format!("a symbolic link has given it the same history as {}", other.display());
+    ensure!(
+        donors.can_rebuild(view, &[folder.node]),
+        "{why}; it waits for a majority of other replicas to copy from, and without those you must restore a backup"
+    );
+    Ok(store.mark_damaged(view, folder.node, &why)?)
 }
 
 fn load(

@@ -8,6 +8,7 @@
 //! The originals do not change until every copy is whole, so an interrupted fork is simply made again.
 
 mod apart;
+pub(crate) mod inspection;
 mod preparation;
 
 use std::sync::Arc;
@@ -23,7 +24,7 @@ pub(crate) use self::{
 use crate::{
     Error,
     error::Result,
-    files::Files,
+    files::{ASIDE, Files},
     identity::{IDENTITY, Identity},
     log::{GroupId, SharedLog},
     recovery, snapshot,
@@ -45,7 +46,7 @@ pub(crate) fn fork(
     claim_mark: apart::ClaimMark,
 ) -> Result<()> {
     let names = files.list()?;
-    let done = doublings_done(&names, cluster, server);
+    let done = doublings_done(files, &names, cluster, server);
     if done > cluster.doublings {
         return Err(Error::Doubled);
     } else if done == cluster.doublings {
@@ -81,13 +82,21 @@ pub(crate) fn fork(
 
 /// An original that has been halved must never be copied again. So a whole copy counts too, in case somebody
 /// has deleted the file that says so.
-fn doublings_done(names: &[String], cluster: &Cluster, server: &ServerId) -> u8 {
+fn doublings_done(files: &dyn Files, names: &[String], cluster: &Cluster, server: &ServerId) -> u8 {
     let noted = highest(names, DOUBLED);
     let are_whole = server.is_shared() && highest(names, DOUBLING) <= noted;
-    let copies = names.iter().filter_map(|name| node_of_folder(name)).filter(|_| are_whole);
-    let listed = copies.filter(|node| node.shard < cluster.shard_count());
-    let needed = |node: Node| (node.shard / cluster.founding_shards()).checked_ilog2();
-    listed.filter_map(needed).map(|it| it as u8 + 1).fold(noted, u8::max)
+    let needed = |name: &String| {
+        let node =
+            node_of_folder(name).filter(|it| are_whole && it.shard < cluster.shard_count())?;
+        let needed = (node.shard / cluster.founding_shards()).checked_ilog2()? as u8 + 1;
+        // An operator may have made the folder, or mounted a volume there.
+        let is_unused = || {
+            let names = files.subfolder(name).and_then(|it| it.list());
+            names.is_ok_and(|names| !names.iter().any(|it| recovery::is_own(it) || it == ASIDE))
+        };
+        (needed > noted && !is_unused()).then_some(needed)
+    };
+    names.iter().filter_map(needed).fold(noted, u8::max)
 }
 
 fn highest(names: &[String], prefix: &str) -> u8 {

@@ -197,13 +197,10 @@ impl Snapshots {
         self.log.remove_dead_segments()
     }
 
-    fn stage(&self) {
+    fn stage(&self) -> io::Result<()> {
         let ends = self.archive.iter().flat_map(ArchiveHandle::sealed_ends);
-        for (tables, end) in SEALED_TABLES.into_iter().zip(ends) {
-            if let Err(error) = self.files.stage(&format!("{ARCHIVE}/{tables}"), end) {
-                tracing::warn!(%error, "cannot link the history before a doubling, so its pause is longer");
-            }
-        }
+        let stage = |(tables, end)| self.files.stage(&format!("{ARCHIVE}/{tables}"), end);
+        SEALED_TABLES.into_iter().zip(ends).try_for_each(stage)
     }
 
     fn add(&mut self, increment: Increment, pages: &Pages, pace: Pace) -> io::Result<()> {

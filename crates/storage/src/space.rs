@@ -7,9 +7,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tollgate_wire::{Node, ServerId};
+use tollgate_wire::{Cluster, Node, ServerId};
 
-use crate::{archive, files::ASIDE, recovery::ARCHIVE, snapshot::SNAPSHOT, store::seat_of_folder};
+use crate::{
+    archive, error::Result, files::ASIDE, fork::inspection, log::GroupId, recovery::ARCHIVE,
+    snapshot::SNAPSHOT, store::folder_name, store::seat_of_folder,
+};
 
 /// A history that is being deleted has this name, so that no opening finds a part of one.
 pub(crate) const DROPPED: &str = "dropped";
@@ -42,19 +45,41 @@ impl Volume {
 pub struct ReplicaFolder {
     /// Whose it is.
     pub node: Node,
-    path: PathBuf,
+    /// Where it is.
+    pub path: PathBuf,
 }
 
 impl ReplicaFolder {
     /// Those in a server's folder. If a seat has several, the one of its latest generation is the last.
     pub fn all(dir: &Path, server: &ServerId) -> Vec<Self> {
-        if let &ServerId::Replica(node) = server {
-            return vec![Self { node, path: dir.into() }];
+        match *server {
+            ServerId::Replica(node) => vec![Self { node, path: dir.into() }],
+            ServerId::Machine(_) => Self::all_in(dir),
         }
+    }
+
+    /// Whatever is named like a replica's folder within `dir`, by seat and generation.
+    pub fn all_in(dir: &Path) -> Vec<Self> {
         let seat = |it: fs::DirEntry| Some((seat_of_folder(it.file_name().to_str()?)?, it.path()));
         let mut seats = Vec::from_iter(entries(dir).filter_map(seat));
         seats.sort_unstable();
         seats.into_iter().map(|((node, _), path)| Self { node, path }).collect()
+    }
+
+    /// That of the replica `node`, in the generation that `cluster` gives it.
+    pub fn of(dir: &Path, server: &ServerId, cluster: &Cluster, node: Node) -> Result<Self> {
+        let name = folder_name(server, GroupId::new(cluster, node)?);
+        Ok(Self { node, path: dir.join(name) })
+    }
+
+    /// Why a doubling could not link its files into a new folder within `data`, in words that follow its name.
+    pub fn unlinkable(&self, data: &Path) -> Option<String> {
+        inspection::unlinkable(&self.path, data)
+    }
+
+    /// Another replica's folder that leads to the very same history, which both then damage.
+    pub fn sharer_of_history(&self) -> Option<PathBuf> {
+        inspection::sharer_of_history(&self.path, self.node.shard)
     }
 
     /// The size of its snapshot.

@@ -164,6 +164,12 @@ impl<A: Archive> Store<A> {
         crate::unreadable::give_up(&folder.0, can_be_rebuilt)
     }
 
+    /// Has the next [opening](Self::open_replica) discard this replica's files. The replica must not be open.
+    pub fn mark_damaged(&self, cluster: &Cluster, node: Node, why: &str) -> Result<()> {
+        let id = GroupId::new(cluster, node)?;
+        Ok(self.claim_folder(id, &folder_name(&self.0.server, id))?.mark_damaged(why)?)
+    }
+
     /// Deletes the history that a replica without a snapshot has copied so far, and gives its size.
     /// The replica must not be open.
     pub fn drop_copy(&self, cluster: &Cluster, node: Node) -> Result<u64> {

@@ -22,6 +22,11 @@ pub struct RoomStatus {
     pub lack: Option<Lack>,
 }
 
+impl RoomStatus {
+    /// A full server is over its budget for wallets by up to this part, and its like must be able to copy them.
+    pub const OVERSHOOT: u64 = 32;
+}
+
 /// A server's volume, as of about a second ago.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskRoom {

@@ -1,6 +1,7 @@
 //! What a cluster with homes demands of its seats: each shard has one at home, and no zone has a majority.
 
 use anyhow::{Result, bail, ensure};
+use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Machine, Node};
 
 use super::{Step, risk, single_points_of_failure};
@@ -62,8 +63,7 @@ pub fn check_steps<'a>(cluster: &Cluster, steps: impl Iterator<Item = &'a Step>)
         plan.shards[usize::from(shard)].seats[usize::from(seat)].machine.clone_from(&to.name);
     }
     for shard in 0..cluster.shard_count() {
-        let [before, after] = [cluster, &plan].map(|it| it.seats_at_home(shard).count());
-        if let Some(home) = homes.of_shard(shard).filter(|_| before > 0 && after == 0) {
+        if let Some(home) = emptied_home(shard, cluster, &plan) {
             bail!(
                 "that would leave shard {shard} no replica in its home, {home}; add a machine there \
                  first, or change `homes` in the cluster file"
@@ -71,6 +71,13 @@ pub fn check_steps<'a>(cluster: &Cluster, steps: impl Iterator<Item = &'a Step>)
         }
     }
     Ok(())
+}
+
+/// The home of `shard`, if it has a seat there `before`, and none `after`.
+pub fn emptied_home<'a>(shard: ShardId, before: &'a Cluster, after: &Cluster) -> Option<&'a str> {
+    let home = before.settings.homes.of_shard(shard)?;
+    let [had_one, has_one] = [before, after].map(|it| it.seats_at_home(shard).next().is_some());
+    (had_one && !has_one && after.settings.homes.of_shard(shard) == Some(home)).then_some(home)
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Cluster, DiskRoom, Lack, Node, ReplicaStatus, Role};
+use tollgate_wire::{Cluster, DiskRoom, Lack, Node, ReplicaStatus, Role, RoomStatus};
 
 use super::{Step, nodes_on};
 
@@ -18,8 +18,8 @@ pub struct Rooms {
     machines: BTreeMap<String, Room>,
     /// Where each seat is.
     places: BTreeMap<Node, String>,
-    /// The shards that each machine had before the plan.
-    tenants: BTreeMap<String, BTreeSet<ShardId>>,
+    /// The shards that refuse new wallets already, since one of their servers is full.
+    full_shards: BTreeSet<ShardId>,
     /// What a joiner has copied already, by its seat and its machine.
     copied: BTreeMap<(Node, String), Size>,
 }
@@ -66,7 +66,6 @@ impl Rooms {
         }
         for machine in &cluster.machines {
             let (name, nodes) = (&machine.name, nodes_on(cluster, &machine.name));
-            rooms.tenants.insert(name.clone(), nodes.iter().map(|it| it.shard).collect());
             rooms.places.extend(nodes.iter().map(|&node| (node, name.clone())));
             let is_joining = |it: &&ReplicaStatus| {
                 cluster.joiner_of(it.node).is_some_and(|joiner| joiner.machine == *name)
@@ -80,7 +79,7 @@ impl Rooms {
             let spare = |it: DiskRoom| i128::from(it.free_bytes) - 2 * i128::from(it.reserve_bytes);
             let Some(report) = reports.min_by_key(|it| spare(it.disk)) else { continue };
             // Those that are still copying will take as much as their peers.
-            let unfinished = own.filter(|it| it.role == Role::Rejoining);
+            let unfinished = own.filter(|it| it.role == Role::Rejoining && Size::of(it).bytes > 0);
             let owed =
                 unfinished.map(|it| (rooms.size(it.node).cost() - Size::of(it).cost()).max(0));
             let room = Room {
@@ -89,6 +88,9 @@ impl Rooms {
                 wallets_max: report.wallets_max,
                 replicas: nodes.len(),
             };
+            if room.wallets_max.is_some_and(|most| room.wallets >= most) {
+                rooms.full_shards.extend(nodes.iter().map(|it| it.shard));
+            }
             rooms.machines.insert(name.clone(), room);
         }
         rooms
@@ -96,14 +98,16 @@ impl Rooms {
 
     /// What machine `to` would lack if `node` moved there now.
     pub fn lack(&self, node: Node, to: &str) -> Option<Lack> {
-        let (from, room) = (self.places.get(&node).filter(|it| *it != to)?, self.machines.get(to)?);
+        let room =
+            self.machines.get(to).filter(|_| self.places.get(&node).is_some_and(|it| it != to))?;
         if let Ok(bytes @ 1..) = u64::try_from(self.cost(node, to) - room.spare_bytes) {
             return Some(Lack::Disk { bytes });
         }
-        // A full server is a little over its budget. Its successor may be too, if no other shard suffers.
-        let is_successor = self.tenants[to].is_subset(&self.tenants[from]);
         let most = room.wallets_max.filter(|_| room.replicas > 0)?;
-        let most = if is_successor { most + most / 8 } else { most };
+        // A full server is a little over its budget. Its successor may be too, if no shard suffers by that.
+        let mut tenants = self.places.iter().filter(|it| it.1 == to).map(|it| it.0.shard);
+        let is_harmless = tenants.all(|it| self.full_shards.contains(&it));
+        let most = if is_harmless { most + most / RoomStatus::OVERSHOOT } else { most };
         let wallets = (room.wallets + self.size(node).wallets).saturating_sub(most);
         (wallets > 0).then_some(Lack::Memory { wallets })
     }
@@ -147,5 +151,59 @@ impl Rooms {
     fn cost(&self, node: Node, to: &str) -> i128 {
         let copied = self.copied.get(&(node, to.into())).copied().unwrap_or_default();
         (self.size(node).cost() - copied.cost()).max(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each shard has 3,200 bytes and 60 wallets. Its seats are on the machines that its word spells.
+    fn rooms(shards: &[&str], spare_bytes: i128, wallets_max: u64) -> Rooms {
+        let mut rooms = Rooms::default();
+        for (shard, machines) in (0..).zip(shards) {
+            rooms.shards.insert(shard, Size { bytes: 3_200, wallets: 60 });
+            for (seat, name) in (0..).zip(machines.chars().map(String::from)) {
+                rooms.places.insert(Node { shard, seat }, name.clone());
+                let empty = Room { spare_bytes, wallets_max: Some(wallets_max), ..Room::default() };
+                let room = rooms.machines.entry(name).or_insert(empty);
+                (room.wallets, room.replicas) = (room.wallets + 60, room.replicas + 1);
+            }
+        }
+        rooms
+    }
+
+    /// Moves the first seats of these shards.
+    fn refusal(rooms: Rooms, moves: &[(ShardId, &str)]) -> String {
+        let step = |&(shard, to): &(_, &str)| Step { node: Node { shard, seat: 0 }, to: to.into() };
+        let steps = Vec::from_iter(moves.iter().map(step));
+        rooms.check(steps.iter()).err().map(|it| it.to_string()).unwrap_or_default()
+    }
+
+    /// Bug 553.
+    #[test]
+    fn a_machine_needs_the_disk_and_the_memory_for_all_that_it_gets() {
+        let (shards, moves) = (["ab", "ab", "cd"], [(0, "c"), (1, "c")]);
+        assert_eq!(refusal(rooms(&shards, 6_800, 180), &moves), "");
+        assert!(
+            refusal(rooms(&shards, 6_799, 180), &moves).contains("c needs at least 1 MiB more")
+        );
+        assert!(
+            refusal(rooms(&shards, 6_800, 179), &moves).contains("c needs --memory for 1 more")
+        );
+    }
+
+    #[test]
+    fn a_seat_may_take_the_room_of_one_that_has_left_or_go_to_a_machine_that_has_not_told() {
+        let full = rooms(&["ab", "ab", "cd", "cd"], 0, 120);
+        assert_eq!(refusal(full, &[(2, "new"), (0, "c")]), "");
+    }
+
+    #[test]
+    fn a_server_may_go_a_little_over_its_budget_only_if_its_shards_are_full_anyway() {
+        let mut begun = rooms(&["cb", "ab"], 9_000, 119);
+        assert!(refusal(begun.clone(), &[(1, "c")]).contains("--memory"));
+        begun.full_shards.extend([0, 1]);
+        assert_eq!(refusal(begun, &[(1, "c")]), "");
     }
 }

@@ -1,15 +1,20 @@
 //! Seeing one seat's move through, until its new replica has caught up.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::time::sleep;
 use tollgate_client::{Client, Options};
-use tollgate_wire::{CopyProgress, Move, Node, ReplicaStatus, Reply, Request, Role, Trouble};
+use tollgate_wire::{
+    Cluster, CopyProgress, Move, Node, ReplicaStatus, Reply, Request, Role, Trouble,
+};
 
 use super::{POLL, wait_until_up};
 use crate::{
-    placement::{self, Risk},
+    placement::{self, Risk, Step},
     survey,
 };
 
@@ -38,6 +43,15 @@ pub(super) struct Blocker {
     pub is_stuck: bool,
 }
 
+/// What a move was planned with. Somebody else may move seats of its shard meanwhile.
+pub(super) struct Plan {
+    pub risk: Risk,
+    /// The steps of its shard that follow it.
+    pub later: Vec<Step>,
+    /// The cluster before the first step.
+    pub start: Arc<Cluster>,
+}
+
 #[derive(Clone)]
 pub(super) struct OneMove {
     pub client: Client,
@@ -48,8 +62,8 @@ pub(super) struct OneMove {
 
 impl OneMove {
     /// The new replica copies the shard first, unless `at_once` is set, or its present
-    /// holder is of no use to the shard anyway. It fails if the `risk` has grown since it was planned.
-    pub async fn carry_out(&self, order: Move, risk: Risk, at_once: bool) -> Result<()> {
+    /// holder is of no use to the shard anyway. It fails if other moves have spoilt the `plan`.
+    pub async fn carry_out(&self, order: Move, plan: &Plan, at_once: bool) -> Result<()> {
         let cluster = self.client.cluster();
         let machine =
             cluster.machine(&order.machine).context("a machine has been taken out meanwhile")?;
@@ -66,11 +80,12 @@ impl OneMove {
         // A move to that machine which this misses has chosen the same port, so the leader refuses one.
         self.learn_cluster().await;
         ensure!(
-            placement::risk(&self.client.cluster(), self.node, machine) <= risk,
+            placement::risk(&self.client.cluster(), self.node, machine) <= plan.risk,
             "somebody else has moved a seat of shard {} to {} or its zone; run this again",
             self.node.shard,
             machine.name
         );
+        self.check_home(&order, plan)?;
         if copies_first {
             self.copy_and_move(&order).await?;
         } else {
@@ -80,7 +95,25 @@ impl OneMove {
                 sleep(POLL).await;
             }
         }
-        self.catch_up().await
+        self.catch_up().await?;
+        // Another move may have committed between that check and this move.
+        self.check_home(&order, plan)
+    }
+
+    /// Fails if the shard would have no seat left in its home after this move and the later ones.
+    fn check_home(&self, order: &Move, plan: &Plan) -> Result<()> {
+        let (mut end, shard) = (Cluster::clone(&self.client.cluster()), self.node.shard);
+        let later = plan.later.iter().map(|it| (it.node.seat, &it.to));
+        for (seat, to) in [(order.seat, &order.machine)].into_iter().chain(later) {
+            end.shards[usize::from(shard)].seats[usize::from(seat)].machine.clone_from(to);
+        }
+        match placement::emptied_home(shard, &plan.start, &end) {
+            Some(home) => bail!(
+                "somebody else has moved a seat of shard {shard} too, and together the moves leave it no \
+                 replica in its home, {home}; move one of its replicas to a machine there, and run this again"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// Whether the present holder answers, has its shard's books, and can add to them.

@@ -65,9 +65,17 @@ async fn check_removal(mut describe: impl FnMut(Cluster) -> Answer + Send + 'sta
     let client =
         Client::new(cluster.clone(), Options { follows_moves: false, ..Options::default() })?;
     let pace = Pace { parallel: 1, at_once: false };
-    Reshaper { cluster, client, file: None, has_ignored_edit: false, pace, say: drop }
-        .check_removed()
-        .await
+    Reshaper {
+        cluster,
+        client,
+        options: Default::default(),
+        file: None,
+        has_ignored_edit: false,
+        pace,
+        say: drop,
+    }
+    .check_removed()
+    .await
 }
 
 fn away() -> Answer {

@@ -16,6 +16,7 @@ const LINKED: &str = "linked";
 
 /// Makes the folder `to` have exactly those files of `from` that are `wanted`, and all that is in such
 /// folders, durably. It leaves out drafts, which are written over in place. Links that are right stay.
+/// It follows symbolic links, since two halves that had the same one would write over each other.
 ///
 /// It lists no folder whose sealed tables are linked, and so misses any that follow a gap in their numbers.
 pub(super) fn mirror(from: &Path, to: &Path, wanted: &dyn Fn(&Path) -> bool) -> io::Result<()> {
@@ -33,8 +34,13 @@ pub(super) fn mirror(from: &Path, to: &Path, wanted: &dyn Fn(&Path) -> bool) -> 
         if !wanted(path) || path.extension().is_some_and(|it| it == "draft") {
             continue;
         }
+        let kind = entry.file_type()?;
+        if kind.is_symlink() && !entry.path().exists() {
+            // The copy then counts as damaged, and is rebuilt.
+            continue;
+        }
         let linked = stale.remove(&name);
-        if entry.file_type()?.is_dir() {
+        if kind.is_dir() || (kind.is_symlink() && entry.path().is_dir()) {
             mirror(&entry.path(), &to.join(path), &|_| true)?;
         } else if linked != Some(entry.ino()) {
             link(&entry.path(), &to.join(path))?;
@@ -51,7 +57,7 @@ pub(super) fn add_sealed(from: &Path, to: &Path, end: u64) -> io::Result<()> {
     let linked = inodes(to)?;
     for name in tables.keys().filter(|name| !linked.contains_key(*name)) {
         if name.to_str().and_then(|it| it.parse::<u64>().ok()).is_some_and(|it| it < end) {
-            fs::hard_link(from.join(name), to.join(name))?;
+            link_regular(&from.join(name), &to.join(name))?;
         }
     }
     fs::File::open(to)?.sync_all()?;
@@ -74,8 +80,15 @@ fn take_first_unlinked(tables: &Path) -> io::Result<Option<u64>> {
 
 fn link(from: &Path, to: &Path) -> io::Result<()> {
     remove(to)?;
-    // Some file systems have no links.
-    fs::hard_link(from, to).or_else(|_| copy_file(from, to))
+    // Some file systems have no links, and none has any to another volume.
+    link_regular(from, to).or_else(|_| copy_file(from, to))
+}
+
+fn link_regular(from: &Path, to: &Path) -> io::Result<()> {
+    if !fs::symlink_metadata(from)?.is_file() {
+        return Err(io::Error::other(format!("{} is not a regular file", from.display())));
+    }
+    fs::hard_link(from, to)
 }
 
 /// Removes a file or a folder, if there is one.

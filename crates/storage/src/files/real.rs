@@ -191,8 +191,13 @@ impl Files for RealFiles {
 
     fn copy_folder(&self, from: &str, to: &str, names: &[String]) -> io::Result<()> {
         let (from, to) = (self.path.join(from), self.path.join(to));
-        links::remove(&to)?;
-        unless_absent(fs::rename(from.join(STAGED), &to))?;
+        // A volume that is mounted there can only be emptied.
+        match links::remove(&to) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
+            removed => removed?,
+        }
+        // The staged links only save time. Those on another volume are of no use, and go when the original opens.
+        _ = fs::rename(from.join(STAGED), &to);
         let mirror =
             || links::mirror(&from, &to, &|name| names.iter().any(|it| name == Path::new(it)));
         mirror()?;

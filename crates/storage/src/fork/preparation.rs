@@ -1,12 +1,12 @@
 //! What a server does ahead of a doubling, so that its pause grows with neither the wallets nor the history.
 //!
 //! While one is expected, each snapshot leaves its books in memory, and links the replica's sealed history
-//! in a folder of its own. Both are only shortcuts. The start that follows takes the books only if they
+//! in a folder of its own. A replica whose links fail is against the doubling. The start that follows takes the books only if they
 //! are those of the snapshot on its disk, and makes the links that are missing.
 
 use std::{
     collections::BTreeMap,
-    mem,
+    io, mem,
     sync::{Arc, Mutex, MutexGuard, RwLock},
     time::{Duration, Instant},
 };
@@ -38,6 +38,8 @@ struct State {
     /// From before the doubling. Only a replica's first opening takes its books, since a later one may
     /// follow a fault of the memory.
     inherited: BTreeMap<Node, Kept>,
+    /// Why a replica's links could not be made at its last snapshot.
+    failures: BTreeMap<Node, String>,
 }
 
 impl Preparation {
@@ -64,14 +66,22 @@ impl Preparation {
     }
 
     /// Keeps a replica's books and calls `stage`, unless the doubling is no longer expected.
-    pub(crate) fn keep(&self, node: Node, kept: Kept, stage: impl FnOnce()) {
+    pub(crate) fn keep(&self, node: Node, kept: Kept, stage: impl FnOnce() -> io::Result<()>) {
         let _links = self.links.read().expect("no holder panics");
         let mut state = self.state();
         if state.expected_until.is_some() {
             let _earlier = state.kept.insert(node, kept);
             drop(state);
-            stage();
+            match stage() {
+                Ok(()) => self.state().failures.remove(&node),
+                Err(error) => self.state().failures.insert(node, error.to_string()),
+            };
         }
+    }
+
+    /// Why a replica's history could not be linked. It says so only once, so that the next doubling tries again.
+    pub fn take_failure(&self, node: Node) -> Option<String> {
+        self.state().failures.remove(&node)
     }
 
     /// Calls `unstage`, unless another doubling is expected by now.
@@ -89,7 +99,9 @@ impl Preparation {
     /// Ends it if no doubling has come in time, and gives the books that it kept.
     pub(crate) fn expire(&self, now: Instant) -> Option<BTreeMap<Node, Kept>> {
         let mut state = self.state();
-        state.expected_until.take_if(|until| *until <= now).map(|_| mem::take(&mut state.kept))
+        state.expected_until.take_if(|until| *until <= now)?;
+        state.failures.clear();
+        Some(mem::take(&mut state.kept))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -15,7 +15,7 @@ use super::{
     shared::{machine, node, shared_cluster, write_of},
     *,
 };
-use crate::{Error, files::Files};
+use crate::{Error, ReplicaFolder, files::Files};
 
 /// Two shards, doubled so many times.
 fn doubled(doublings: u16) -> Cluster {
@@ -186,6 +186,60 @@ fn the_history_is_linked_and_each_half_then_writes_its_own() {
     }
     let first = fs::metadata(dir.path().join("2.0/archive/events/tables/0")).unwrap();
     assert_eq!(first.nlink(), 2);
+    fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
+}
+
+/// Bug 556. A server that was away has had no chance to refuse. `/dev/shm` is another volume.
+#[test]
+fn the_halves_get_histories_of_their_own_whatever_is_a_symbolic_link_or_on_another_volume() {
+    let parts = ["0.0", "0.0/archive", "0.0/archive/events", "0.0/archive/events/tables/2"];
+    for (part, is_apart) in parts.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (dir, [old, new]) = real_folder("linked");
+        let open = |cluster| crate::open(dir.path(), cluster, &machine(), u64::MAX).unwrap().0;
+        advance(&mut open(&old).open_replica(&old, node(0)).unwrap(), 2);
+        let elsewhere =
+            if is_apart { TempDir::new_in("/dev/shm") } else { TempDir::new() }.unwrap();
+        let target = elsewhere.path().join("moved");
+        shell(dir.path(), &format!("mv {part} {0} && ln -s {0} {part}", target.display()));
+        let store = open(&old);
+        store.preparation().expect_doubling(Instant::now());
+        let mut whole = store.open_replica(&old, node(0)).unwrap();
+        whole.snapshots.save(position(3), &whole.books).unwrap();
+        let is_refused = ReplicaFolder::all_in(dir.path())[0].unlinkable(dir.path()).is_some();
+        assert_eq!(is_refused, is_apart || part != "0.0", "{part}");
+        let is_history_apart = is_apart && ["0.0/archive", "0.0/archive/events"].contains(&part);
+        assert_eq!(store.preparation().take_failure(node(0)).is_some(), is_history_apart, "{part}");
+        drop((whole, store));
+
+        let event = |shard: u16, number| super::archive::event(number + 10_000 * u64::from(shard));
+        for shard in [0, 2] {
+            let mut archive = open(&new).open_replica(&new, node(shard)).unwrap().archive;
+            assert_eq!(archive.last(), 2_500, "{part}");
+            (2_501..=4_000).for_each(|number| archive.append(event(shard, number)));
+            archive.handle().make_durable(4_000).unwrap();
+        }
+        for shard in [0, 2] {
+            let archive = open(&new).open_replica(&new, node(shard)).unwrap().archive;
+            let expected = |number| event(if number <= 2_500 { 0 } else { shard }, number);
+            assert!(
+                archive.read(1, usize::MAX).into_iter().eq((1..=4_000).map(expected)),
+                "{part}"
+            );
+        }
+        assert!(
+            ReplicaFolder::all_in(dir.path()).iter().all(|it| it.sharer_of_history().is_none())
+        );
+        fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
+    }
+}
+
+#[test]
+fn an_empty_folder_with_the_name_of_a_copy_does_not_pass_for_one() {
+    let (dir, [old, new]) = real_folder("forestalled");
+    let open = |cluster| crate::open(dir.path(), cluster, &machine(), u64::MAX).unwrap().0;
+    advance(&mut open(&old).open_replica(&old, node(0)).unwrap(), 2);
+    fs::create_dir(dir.path().join("2.0")).unwrap();
+    assert_eq!(open(&new).open_replica(&new, node(2)).unwrap().snapshot, position(2));
     fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
 }
 

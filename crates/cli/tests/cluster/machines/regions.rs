@@ -62,3 +62,28 @@ async fn homes_survive_a_doubling_a_replacement_and_an_edit() {
     site.run("expand").await.says(1, "no machine is in z");
     assert_eq!(load.finish().await.errors, []);
 }
+
+/// Bug 568.
+#[tokio::test]
+async fn of_two_moves_that_together_would_empty_a_home_the_later_says_so() {
+    let mut site = Site::new(&["a", "b", "c", "d", "e", "f", "g"]).await;
+    let zones = [("a", "x"), ("b", "x"), ("c", "y"), ("d", "y"), ("e", "z")];
+    let machines = zones.map(|(name, zone)| format!("{}@{zone}", site.spec(name))).join(" ");
+    let shape = "--homes x --shards 1 --replicas 5 --base-port 12401";
+    site.run(&format!("init {machines} {shape} {SETTINGS}")).await.says(0, "--found");
+    zones.into_iter().for_each(|(name, _)| site.up(name, "--found"));
+    site.healthy().await;
+    let mut commands = Vec::new();
+    for (seat, new) in [(0, "f"), (1, "g")] {
+        let line = format!("move 0.{seat} --to {}@{new}", site.spec(new));
+        commands.push(Daemon::start(site.command(&line)));
+        commands[seat].prints(&format!("Waiting for {new}")).await;
+    }
+    let (mut second, mut first) = (commands.remove(1), commands.remove(0));
+    site.up("f", "");
+    assert_eq!(first.ended().await, Some(0));
+    site.up("g", "");
+    second.prints("together the moves leave it no replica in its home, x").await;
+    assert_eq!(second.ended().await, Some(1));
+    assert_eq!(site.reshaper().await.cluster().seats_at_home(0).count(), 1);
+}

@@ -1,6 +1,9 @@
 //! `tollgate reshard` on a cluster as it is deployed, under a load whose every answer is checked.
 
-use std::{collections::BTreeSet, fs, net::TcpListener, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeSet, fs, net::TcpListener, os::unix::fs::symlink, path::PathBuf,
+    time::Duration,
+};
 
 use rustix::process::Signal;
 use tokio::time::sleep;
@@ -97,6 +100,41 @@ async fn a_doubling_that_cannot_work_is_refused() {
 }
 
 /// A server that ran its program anew would lose its books, and also the threads that outlive its loops.
+/// Bug 556.
+#[tokio::test]
+async fn a_linked_history_is_refused_and_halves_that_already_share_one_are_rebuilt() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    let (root, seat) = (site.scratch.path().to_owned(), nodes_on(&site.cluster(), "b")[0].seat);
+    let history = |shard| root.join(format!("b/server/{shard}.{seat}/archive"));
+    let elsewhere = root.join("elsewhere");
+    site.stop("b", Signal::TERM).await;
+    fs::create_dir_all(history(0)).unwrap();
+    fs::rename(history(0), &elsewhere).unwrap();
+    symlink(&elsewhere, history(0)).unwrap();
+    site.up("b", "");
+    site.healthy().await;
+    site.run("reshard").await.says(3, "has a symbolic link at");
+
+    site.stop("b", Signal::TERM).await;
+    fs::remove_file(history(0)).unwrap();
+    fs::rename(&elsewhere, history(0)).unwrap();
+    site.up("b", "");
+    site.healthy().await;
+    site.run("reshard").await.says(0, "has 2 shards");
+    site.healthy().await;
+
+    // As a doubling at version 19 has left them.
+    site.stop("b", Signal::TERM).await;
+    fs::create_dir_all(history(0).join("events")).unwrap();
+    fs::rename(history(0), &elsewhere).unwrap();
+    _ = fs::remove_dir_all(history(1));
+    [0, 1].into_iter().for_each(|shard| symlink(&elsewhere, history(shard)).unwrap());
+    site.up("b", "");
+    site.healthy().await;
+    assert!(!history(0).is_symlink() && !history(1).is_symlink());
+    load.finish().await;
+}
+
 #[tokio::test]
 async fn a_server_doubles_within_its_process_and_leaves_no_thread_behind() {
     let mut site = Site::init_with(ALL, 2).await;
