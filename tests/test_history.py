@@ -390,6 +390,31 @@ def test_a_new_store_is_not_blamed_for_the_last_ones_failure(tmp_path):
         dev.run(BINARY, "store", "attach", f"file://{tmp_path}/new")
 
 
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_history_goes_to_a_new_store_before_it_is_forgotten(tmp_path, is_lost):
+    """Bug 542."""
+    old, new, folder = tmp_path / "old", tmp_path / "new", tmp_path / "dev"
+    with dev_cluster(*SHAPE, f"--store=file://{old}", kept=folder) as dev:
+        shop = Shop(dev)
+        shop.open()
+        shop.await_forgetting()
+    with dev_cluster("--set=retention_hours=0.004", kept=folder) as shop.dev:
+        order = shop.pay(10, to=SELLER, amount=100, reference="Order 7")["id"]
+
+        def is_stored() -> bool:
+            return any(b"Order 7" in it.read_bytes() for it in old.rglob("entries-*.parquet"))
+
+        wait_until("the old store has it", is_stored)
+        if is_lost:
+            old.rename(tmp_path / "lost")
+        shop.dev.run(BINARY, "store", "attach", f"file://{new}")
+        shop.await_forgetting()
+    shutil.rmtree(old, ignore_errors=True)
+    with dev_cluster(kept=folder) as shop.dev:
+        assert shop.get(f"transfers/{order}")["status"] == "completed"
+        assert [shop.refund(order, it) for it in (101, 100)] == ["exceeds_payment", None]
+
+
 def test_a_store_that_is_attached_late_serves_all_that_was_not_forgotten_before(tmp_path):
     with dev_cluster(*SHAPE) as dev:
         shop, began = Shop(dev), now_ms()

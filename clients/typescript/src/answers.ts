@@ -361,7 +361,9 @@ const shard = z.object({
     .object({
       url: text,
       public_key: text.nullish(),
+      id: text.nullish(),
       restorable: z.boolean(),
+      unverified: text.nullish(),
       lag_ms: count,
       error: text.nullable(),
     })

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tollgate_backup::{Backup, Fetched, Scratch, StoreMoment};
 use tollgate_store::{Choice, Key, Source, Url};
-use tollgate_wire::{Cluster, StoreStatus, StoreTarget};
+use tollgate_wire::{Cluster, Settings, StoreStatus, StoreTarget};
 
 use crate::{
     output::{note, rfc3339, warn},
@@ -60,6 +60,12 @@ pub fn store_copy(source: Option<&Path>) -> Result<Option<String>> {
     Ok(source.map(as_url).transpose()?.flatten().map(|url| url.to_string()))
 }
 
+/// Fails if a setting names a store in a way that the flags refuse, as with a password. Anybody may read those.
+pub fn check_urls(settings: &Settings) -> Result<()> {
+    let mut urls = settings.store.iter().map(|it| &it.url).chain(&settings.store_copy);
+    urls.try_for_each(|it| it.parse::<Url>().map(drop))
+}
+
 /// Prepares a store and its key for a cluster to ship to.
 pub fn target(url: &Url, key_file: Option<&Path>, is_dev: bool) -> Result<StoreTarget> {
     let read = |path: &Path| {
@@ -72,11 +78,12 @@ pub fn target(url: &Url, key_file: Option<&Path>, is_dev: bool) -> Result<StoreT
         }
         Key::read(path).map(|it| it.public_text())
     };
-    let target = StoreTarget { url: url.to_string(), public_key: key_file.map(read).transpose()? };
+    let target =
+        StoreTarget { url: url.to_string(), public_key: key_file.map(read).transpose()?, id: None };
     if let Some(flaw) = target.flaw(is_dev) {
         bail!(flaw);
     }
-    url.create_folder().map(|()| target)
+    url.create_folder().map(|id| StoreTarget { id, ..target })
 }
 
 impl SourceFlags {

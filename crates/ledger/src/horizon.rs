@@ -82,7 +82,7 @@ impl Books {
     }
 
     /// Every forgotten event has an earlier time than this, unless the clock has since stepped back.
-    pub(crate) fn forgotten_until_ms(&self) -> u64 {
+    pub fn forgotten_until_ms(&self) -> u64 {
         let horizon = self.horizon();
         horizon.at_ms.saturating_add(self.horizon_skew_ms()).max(horizon.skewed_until_ms)
     }

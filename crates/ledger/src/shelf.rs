@@ -36,7 +36,7 @@ pub enum ShelfStep {
     /// Has the retention wait for the shelf, which begins at the oldest event if there is none.
     Open,
     /// The events `after` one, and `through` another, are in the store. It does nothing unless the shelf
-    /// ends where they begin.
+    /// ends where they begin. With no events it only replaces the catalogue, as after a volume has been lost.
     Extend { after: u64, through: u64, until_ms: u64, catalogue: Box<[u8]> },
 }
 
@@ -108,15 +108,24 @@ impl Books {
         }
     }
 
-    fn empty_shelf(&self) -> Shelf {
+    /// No ID that is dated from this time on has a forgotten event.
+    pub fn whole_keys_from_ms(&self) -> u64 {
         let horizon = self.horizon();
-        let is_whole = horizon.forgotten() == 0 && !self.front.has_uncounted_refunds;
         // The events of an ID that is dated far ahead are forgotten before the horizon has passed it.
         let ahead_ms = match horizon.unnamed.unsearched() {
-            _ if is_whole => None,
+            _ if self.has_whole_history() => None,
             Some(_) => Some(u64::MAX),
             None => horizon.outliers.iter().map(|id| id.key.date_ms() + 1).max(),
         };
+        ahead_ms.unwrap_or(0).max(horizon.at_ms())
+    }
+
+    fn has_whole_history(&self) -> bool {
+        self.horizon().forgotten() == 0 && !self.front.has_uncounted_refunds
+    }
+
+    fn empty_shelf(&self) -> Shelf {
+        let horizon = self.horizon();
         Shelf {
             after: horizon.forgotten(),
             through: horizon.forgotten(),
@@ -124,8 +133,8 @@ impl Books {
             catalogue: Arc::default(),
             is_growing: true,
             times_from_ms: self.forgotten_until_ms(),
-            keys_from_ms: ahead_ms.unwrap_or(0).max(horizon.at_ms()),
-            has_all_undated: is_whole,
+            keys_from_ms: self.whole_keys_from_ms(),
+            has_all_undated: self.has_whole_history(),
         }
     }
 }

@@ -15,9 +15,11 @@ pub(crate) struct Shipping {
 
 impl Shipping {
     /// Its server may not have looked yet since it began to lead, or since the store was attached.
-    pub fn status(&self, StoreTarget { url, public_key }: StoreTarget) -> StoreStatus {
-        let known = self.reported.clone().filter(|it| it.url == url && it.public_key == public_key);
-        known.unwrap_or(StoreStatus { url, public_key, ..StoreStatus::default() })
+    pub fn status(&self, StoreTarget { url, public_key, id }: StoreTarget) -> StoreStatus {
+        let is_same =
+            |it: &StoreStatus| (&it.url, &it.public_key, &it.id) == (&url, &public_key, &id);
+        let known = self.reported.clone().filter(is_same);
+        known.unwrap_or(StoreStatus { url, public_key, id, ..StoreStatus::default() })
     }
 }
 

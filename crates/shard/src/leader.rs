@@ -793,7 +793,11 @@ impl Leader {
             Op::Freeze(wallet, _) => self.freezes.applied(cx, &self.commons.speculation, *wallet),
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Set(_) => self.admin.finish_set(cx),
-            Op::Store(_) => self.admin.finish(cx),
+            Op::Store(_) => {
+                // That was another store's proof.
+                self.commons.shelving.proven = 0;
+                self.admin.finish(cx);
+            }
             Op::Recover(_) => {
                 self.transfers.forget_recalled_tallies(cx.now);
                 self.commons.recovered(cx);

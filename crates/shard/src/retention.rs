@@ -9,6 +9,7 @@
 //!   than the monotonic clock runs. It catches up a little faster only as far as the clients' keys show that
 //!   it is behind. The books record it, so a retention that is lowered takes effect at the next step.
 //! - It waits for [`readers`] of the oldest events, and for the [shelf](tollgate_ledger::Shelf) to have them.
+//!   The books record only that they were once written, so it also waits until they have been read back.
 //! - It never passes a transfer that has been accepted and is not yet in the books, or whose sender may
 //!   still be waiting for its answer.
 
@@ -36,6 +37,8 @@ const LEAD_MAX: Duration = Duration::from_secs(3_600);
 
 pub(crate) struct Retention {
     period: Option<Duration>,
+    /// Whether the cluster file names a store.
+    has_store_in_file: bool,
     /// Nothing dated before this is accepted. The books' horizon follows as soon as it can.
     floor_ms: u64,
     /// The time is at least this, whatever the clocks say now. The floor plus the period will do only if
@@ -62,6 +65,7 @@ impl Retention {
     pub fn new(now: Instant, settings: &Settings, books: &Books) -> Self {
         let horizon = books.horizon();
         Self {
+            has_store_in_file: settings.store.is_some(),
             has_inherited_keys: horizon.at_ms() > 0 && horizon.youngest_ms() > 0,
             ..Self::starting(now, settings.retention(), horizon.at_ms(), horizon.paced_ms())
         }
@@ -80,12 +84,14 @@ impl Retention {
             let search = std::mem::take(&mut self.search);
             *self = Self { readers: std::mem::take(&mut self.readers), search, ..fresh };
         }
+        self.has_store_in_file = settings.store.is_some();
     }
 
     fn starting(now: Instant, period: Option<Duration>, proposed_ms: u64, paced_ms: u64) -> Self {
         let floor_ms = if period.is_some() { proposed_ms.max(UNDATED) } else { proposed_ms };
         Self {
             period,
+            has_store_in_file: false,
             floor_ms,
             reached_ms: floor_ms,
             proposed_ms,
@@ -125,8 +131,28 @@ impl Retention {
         self.graces.retain(|(until, _)| *until > now);
     }
 
+    /// Moves the floor. With a store, it keeps all events after the `proven` one, which has been read back.
+    pub fn tick(&mut self, now: Instant, wall_ms: u64, books: &Books, proven: u64) {
+        let is_growing = books.shelf().is_some_and(|it| it.is_growing);
+        let has_store = books.store().map_or(self.has_store_in_file, |it| !it.is_empty());
+        // A shelf can tell only of the IDs that the horizon passes after it has been opened.
+        if has_store && !is_growing && self.period.is_some() {
+            self.floor_ms = self.proposed_ms.max(UNDATED);
+            return;
+        }
+        self.step(now, wall_ms, books);
+        let horizon = books.horizon();
+        let limit_ms = horizon.limit_to_keep(proven.max(horizon.forgotten()));
+        if let Some(limit_ms) = limit_ms.filter(|_| is_growing)
+            && !planted::bug("forget-before-it-is-stored")
+        {
+            // The floor may fall, since no ID is called expired before the books say so.
+            self.floor_ms = self.floor_ms.min(limit_ms.max(self.proposed_ms));
+        }
+    }
+
     /// Raises the floor, if it is time to.
-    pub fn step(&mut self, now: Instant, wall_ms: u64, books: &Books) {
+    fn step(&mut self, now: Instant, wall_ms: u64, books: &Books) {
         let (horizon, elapsed) = (books.horizon(), now - self.stepped_at);
         let keys_ms = [horizon.youngest_ms(), self.credited_ms];
         let Some(period) = self.period else {
@@ -264,8 +290,10 @@ impl KeyRules {
 #[cfg(test)]
 mod tests {
     use tollgate_ledger::{
-        Amount, Kind, MemoryArchive, Period, Reason, Stage, Transfer, VERSION_18,
+        Amount, Kind, MemoryArchive, Period, Reason, ShelfStep, Stage, Transfer, VERSION_18,
+        VERSION_19,
     };
+    use tollgate_wire::StoreTarget;
 
     use super::*;
 
@@ -473,6 +501,44 @@ mod tests {
             ops.iter().for_each(|(op, at_ms)| books.apply(op, *at_ms, archive).unwrap());
             assert_eq!(last_before(&books, NOW + 2_000), (place < 4).then_some(0), "{place}");
         }
+    }
+
+    /// The last event that a leader has forgotten after three days of a day's retention, with a transfer each hour.
+    fn forgotten_with(setup: &[Op], store: Option<StoreTarget>, proven: u64) -> u64 {
+        let (mut books, archive) = (Books::new(0, 1), &mut MemoryArchive::default());
+        let upgrade = [Op::Upgrade(Stage::at(VERSION_18))];
+        upgrade.iter().chain(setup).for_each(|op| books.apply(op, NOW, archive).unwrap());
+        let settings = Settings { retention_hours: Some(24.0), store, ..Settings::default() };
+        let start = Instant::now();
+        let mut retention = Retention::new(start, &settings, &books);
+        for ms in (1..72).map(|hour| hour * 60 * MINUTE) {
+            let issue = Transfer::new(dated(NOW + ms), Kind::Issue, Amount(1));
+            books.apply(&Op::Reject(issue, Reason::UnknownPayee, None), NOW + ms, archive).unwrap();
+            if let Some(after) = books.shelf().map(|it| it.through) {
+                let (through, catalogue) = (books.last_event(), Box::default());
+                let step = ShelfStep::Extend { after, through, until_ms: NOW + ms, catalogue };
+                books.apply(&Op::Shelf(step.into()), NOW + ms, archive).unwrap();
+            }
+            retention.tick(start + Duration::from_millis(ms), NOW + ms, &books, proven);
+            retention.advance([]).inspect(|op| books.apply(op, NOW + ms, archive).unwrap());
+        }
+        books.horizon().forgotten()
+    }
+
+    /// Bug 542.
+    #[test]
+    fn with_a_store_only_what_has_been_read_back_is_forgotten() {
+        let attach = [Op::Upgrade(Stage::at(VERSION_19)), Op::Store("a store".into())];
+        assert_eq!([0, 20, 99].map(|proven| forgotten_with(&attach, None, proven)), [0, 20, 46]);
+        let detach = [&attach[..], &[Op::Store(String::new())]].concat();
+        assert_eq!(forgotten_with(&detach, None, 0), 46);
+    }
+
+    /// Bug 542. That is so below version 19.
+    #[test]
+    fn nothing_is_forgotten_while_a_store_has_no_shelf() {
+        let store = StoreTarget { url: "file:///a".into(), public_key: None, id: None };
+        assert_eq!([Some(store), None].map(|it| forgotten_with(&[], it, 0)), [0, 46]);
     }
 
     /// Bug 400.

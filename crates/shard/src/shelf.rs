@@ -44,6 +44,8 @@ pub struct Shelving {
     pub reader: Option<Arc<dyn ShelfReader>>,
     /// The leader takes this at its next tick, and logs it.
     pub step: Option<ShelfStep>,
+    /// The attached store has lately given back all events through this one that are not forgotten yet.
+    pub proven: u64,
     /// The shard's time at the leader's last tick.
     pub wall_ms: u64,
     /// Why the shelf has failed to grow, until it grows.

@@ -160,7 +160,7 @@ impl Transfers {
         self.groups.trim();
         self.payees.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
-        self.retention.step(cx.now, self.wall_ms, cx.books);
+        self.retention.tick(cx.now, self.wall_ms, cx.books, commons.shelving.proven);
         commons.proposer.extend(self.retention.record_pace());
         if !commons.pause.is_on() {
             commons.proposer.extend(self.retention.search.poll(cx.books, cx.archive));

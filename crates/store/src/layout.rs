@@ -11,14 +11,14 @@
 
 use std::collections::HashMap;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_ledger::{Commit, Event, ShardId};
 
 use crate::{
     bucket::Bucket,
-    object::{Object, unless_unsound},
+    object::{Object, Unsound, unless_unsound},
 };
 
 const LOGS_PER_FOLDER: u64 = 1_000;
@@ -109,12 +109,21 @@ impl Writer {
             all.sort_unstable();
             anyhow::Ok(all)
         };
+        let mut last = None;
         for folder in numbers(format!("log/{}", self.name())).await?.into_iter().rev() {
             if let Some(number) = numbers(format!("log/{}/{folder:06}", self.name())).await?.pop() {
-                return Ok(Some(LogName { writer: self, number }));
+                last = Some(LogName { writer: self, number });
+                break;
             }
         }
-        Ok(None)
+        // A store's listings may lag behind its objects.
+        loop {
+            let next = LogName { writer: self, number: last.map_or(0, |it| it.number + 1) };
+            if !shard.has(&next.path()).await? {
+                return Ok(last);
+            }
+            last = Some(next);
+        }
     }
 }
 
@@ -196,6 +205,42 @@ impl Base {
         let Position { term, index, nonce } = self.position;
         format!("books/{index:012}-{term}-{nonce:016x}/{number}")
     }
+
+    /// The objects of the log that have the entries after it, through `last`.
+    pub async fn log_through(&self, shard: &Bucket, mut last: LogName) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        while last.writer > self.log.writer {
+            names.extend((0..=last.number).rev().map(|it| last.at(it).path()));
+            let first = Object::<LogHeader>::read(shard, &last.at(0).path()).await?;
+            let Some(previous) = first.header.previous else { break };
+            last = previous;
+        }
+        if last.writer == self.log.writer {
+            names.extend((self.log.number..=last.number).rev().map(|it| last.at(it).path()));
+        }
+        names.reverse();
+        Ok(names)
+    }
+
+    /// Those of `all` segments that lead from its last event back to the `forgotten` ones, in that order.
+    pub fn segments(
+        &self,
+        shard: &Bucket,
+        all: &[Segment],
+        forgotten: u64,
+    ) -> Result<Vec<Segment>> {
+        let rooted = Segment::rooted(all, forgotten);
+        let (mut needed, mut end) = (Vec::new(), self.last_event);
+        while end.number > forgotten {
+            let Some(segment) = rooted.get(&end).or_else(|| Segment::ending_at(all, end)) else {
+                let name = format!("events/*-{:012}-{:016x}", end.number, end.hash);
+                bail!(Unsound { name: shard.missing_name(&name), how: "missing" });
+            };
+            needed.push(*segment);
+            end = segment.after;
+        }
+        Ok(needed)
+    }
 }
 
 /// An event's number and its hash, which tells it from the event of another history that has that number.
@@ -236,7 +281,11 @@ impl Segment {
         format!("events/{after}-{last}")
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    fn ending_at(all: &[Self], end: EventId) -> Option<&Self> {
+        all.get(all.partition_point(|it| it.last < end)).filter(|it| it.last == end)
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
         let id = |number: &str, hash| {
             Some(EventId {
                 number: number.parse().ok()?,
@@ -302,7 +351,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let url: crate::Url = format!("file://{}", folder.path().display()).parse().unwrap();
         url.create_folder().unwrap();
-        let bucket = Bucket::open(&url).unwrap();
+        let bucket = Bucket::open(&url, crate::Lane::Log).unwrap();
         let end = |nth| EventId { number: nth * Segment::EVENTS_MAX, hash: nth };
         let all = Vec::from_iter((0..9).map(|nth| Segment { after: end(nth), last: end(nth + 1) }));
         for segment in &all {

@@ -90,6 +90,10 @@ impl<H: DeserializeOwned> Object<H> {
         Ok(Self { header, name, front, body })
     }
 
+    pub fn bytes(&self) -> usize {
+        self.front.len() + self.body.len()
+    }
+
     /// Its body, given the key if its cluster has one.
     pub fn open(&self, key: Option<&Key>) -> Result<Bytes> {
         let Some(key) = key else { return Ok(self.body.clone()) };

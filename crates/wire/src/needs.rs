@@ -159,6 +159,9 @@ impl Request {
                 let gate = Confirmed(Budget::ClusterFile);
                 admin(gate).asked_twice()
             }
+            Self::Store(Some(target)) if target.id.is_some() => {
+                Needs { version: tollgate_ledger::VERSION_20, ..admin(Log).asked_twice() }
+            }
             Self::Store(_) => admin(Log).asked_twice(),
             Self::Pages { .. } => admin(Confirmed(Budget::Audit)),
             Self::Keep { .. } => admin(Confirmed(Budget::Small(0))),

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 const URL_BYTES_MAX: usize = 1_024;
+const ID_BYTES_MAX: usize = 64;
 
 pub(crate) fn is_url(text: &str) -> bool {
     let has_scheme = ["s3://", "file:///"].iter().any(|it| text.starts_with(it));
@@ -18,6 +19,9 @@ pub struct StoreTarget {
     /// The public half of the operator's key, in hex. Without it, nothing is encrypted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub public_key: Option<String>,
+    /// The ID in a folder's marker, which tells it from other volumes at that path. It needs version 20.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
 }
 
 impl StoreTarget {
@@ -25,6 +29,9 @@ impl StoreTarget {
     pub fn flaw(&self, is_dev: bool) -> Option<&'static str> {
         if !is_url(&self.url) {
             return Some("a store is s3://bucket/prefix or file:///folder, in at most 1024 bytes");
+        }
+        if self.id.as_ref().is_some_and(|it| it.len() > ID_BYTES_MAX) {
+            return Some("a store's id has at most 64 bytes");
         }
         match (&self.public_key, self.key_bytes()) {
             (None, _) if !is_dev => {
@@ -58,8 +65,14 @@ pub struct StoreStatus {
     pub url: String,
     #[serde(default)]
     pub public_key: Option<String>,
-    /// Whether the store has books and history that the log which is being shipped continues.
+    /// The [ID](StoreTarget::id) that its folder must have.
+    #[serde(default)]
+    pub id: Option<String>,
+    /// Whether it has lately found all in the store that a restore of its shard would read.
     pub is_restorable: bool,
+    /// Why it cannot tell that, although it has shipped everything.
+    #[serde(default)]
+    pub unverified: Option<String>,
     /// For how long there have been commits that a restore would lack.
     pub lag_ms: u64,
     /// Why the last attempt to ship has failed, unless a later one has succeeded.

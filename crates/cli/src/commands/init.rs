@@ -120,6 +120,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let (families, store_copy) = (args.families, store_flags::store_copy(source)?);
     let settings = Settings { families, homes, store, store_copy, ..Settings::default() };
     let settings = args.overrides.apply(settings)?;
+    store_flags::check_urls(&settings)?;
     let shards = match (&backup, args.shards) {
         (Some(backup), _) => backup.shard_count(),
         (None, Shards::Count(count)) => count,

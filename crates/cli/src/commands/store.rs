@@ -1,19 +1,20 @@
 //! `tollgate store`: continuous backup to an object store.
 
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
 use tollgate_client::Client;
 use tollgate_gateway::api::StoreCopy;
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{ShardId, VERSION_20};
 use tollgate_local::Remote;
-use tollgate_store::Url;
+use tollgate_store::{Unsound, Url, check_shelf};
 use tollgate_wire::{Request, StoreStatus, StoreTarget};
 
 use super::light;
@@ -26,6 +27,8 @@ use crate::{
 const POLL: Duration = Duration::from_millis(100);
 /// `attach` gives up waiting once shipping has failed for this long. The leaders go on trying.
 const FAILING_MAX: Duration = Duration::from_secs(3);
+/// It also gives up once all has been shipped for this long, and still cannot be verified.
+const UNVERIFIED_MAX: Duration = Duration::from_secs(20);
 /// How long `dev` waits for the first copy, and how often `attach` says that it is still waiting.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -42,6 +45,9 @@ pub enum Command {
         /// Encrypt for the key in this file, which is created if it is missing. Only a dev cluster needs none
         #[arg(long, value_name = "FILE")]
         store_key: Option<PathBuf>,
+        /// The attached folder is lost for good, so begin a new store at its path
+        #[arg(long)]
+        new: bool,
         #[command(flatten)]
         common: Common,
     },
@@ -72,8 +78,11 @@ pub struct Common {
 
 pub fn run(command: Command) -> Result<Exit> {
     match command {
-        Command::Attach { url, store_key, common } => light(async {
+        Command::Attach { url, store_key, new, common } => light(async {
             let client = common.remote.connect().await?;
+            if !new {
+                Report::ask(&client).await?.check_mount(&url)?;
+            }
             let target = store_flags::target(&url, store_key.as_deref(), client.cluster().dev)?;
             order(&client, Some(&target)).await?;
             Ok(Report::await_copy(&client, Duration::MAX).await?.print(common.format))
@@ -89,11 +98,22 @@ pub fn run(command: Command) -> Result<Exit> {
         Command::Fetch { url, dir, moment, format } => {
             let backup = moment.fetch(&url, &dir)?;
             backup.verify()?;
+            let mut unread = BTreeSet::new();
             for shard in 0..backup.shard_count() {
-                let books = backup.books(shard)?;
-                books.shelf().map(|it| tollgate_store::check_shelf(it, &url)).transpose().context(
-                    "the backup is whole, and can be restored, but some older history is lost",
-                )?;
+                let (books, cluster) = (backup.books(shard)?, &backup.manifest().cluster);
+                let stores = check_shelf(&books, cluster, &url).map_err(|error| {
+                    let fate =
+                        if error.is::<Unsound>() { "is lost" } else { "cannot be checked now" };
+                    error.context(format!(
+                        "the backup is whole, and can be restored, but some older history {fate}"
+                    ))
+                })?;
+                unread.extend(stores.iter().map(|it| printable(&it.root())));
+            }
+            for store in unread {
+                warn(format_args!(
+                    "some older history is in the earlier store {store}, which is at another service, and was not checked"
+                ));
             }
             let (manifest, id) = (backup.manifest(), backup.manifest().id());
             let (at_ms, flaw) = (manifest.at_ms, manifest.flaw.as_deref());
@@ -118,7 +138,13 @@ pub async fn begin(client: &Client, target: &StoreTarget) -> Result<()> {
 }
 
 async fn order(client: &Client, target: Option<&StoreTarget>) -> Result<()> {
-    let replies = client.ask_all(Request::Store(target.cloned().map(Box::new))).await;
+    let mut target = target.cloned().map(Box::new);
+    if let Some(target) = target.as_mut().filter(|it| it.id.is_some())
+        && tollgate_gateway::status(client).await?.active_version < Some(VERSION_20)
+    {
+        target.id = None;
+    }
+    let replies = client.ask_all(Request::Store(target)).await;
     let context = match replies.iter().any(Result::is_ok) {
         true => "only some shards have changed their store; run this again",
         false => "cannot change the store",
@@ -165,16 +191,35 @@ impl Report {
         Ok(Self { url, current, lag_ms, shards })
     }
 
+    /// Fails if `url` is attached, and its folder on this machine is not that store. To attach it again would make
+    /// a store of a bare mount point.
+    fn check_mount(&self, url: &Url) -> Result<()> {
+        let is_same =
+            |it: &&StoreCopy| Url::recorded(&it.url).is_ok_and(|it| it.root() == url.root());
+        let mut copies = self.shards.iter().flat_map(|it| &it.copy).filter(is_same).peekable();
+        ensure!(
+            copies.peek().is_none()
+                || copies.any(|it| url.is_mounted(it.id.as_deref()).unwrap_or(false)),
+            "{url} is attached, but this machine cannot find that store there. Mount its volume. If it \
+             is lost, or was never created on that volume, add --new"
+        );
+        Ok(())
+    }
+
     /// Waits until the store is current, shipping keeps failing, or the time is over.
     async fn await_copy(client: &Client, longest: Duration) -> Result<Self> {
         let (began, mut news_at) = (Instant::now(), PATIENCE);
-        let mut sound_at = began;
+        let (mut sound_at, mut busy_at) = (began, began);
         loop {
             let report = Self::ask(client).await?;
             if report.errors().next().is_none() && report.url.is_some() {
                 sound_at = Instant::now();
             }
-            if report.current || sound_at.elapsed() > FAILING_MAX || began.elapsed() > longest {
+            if report.shards.iter().any(|it| it.trouble().is_some() && !it.is_unverified()) {
+                busy_at = Instant::now();
+            }
+            let is_stuck = sound_at.elapsed() > FAILING_MAX || busy_at.elapsed() > UNVERIFIED_MAX;
+            if report.current || is_stuck || began.elapsed() > longest {
                 return Ok(report);
             }
             if began.elapsed() > news_at {
@@ -202,7 +247,13 @@ impl Report {
                 .filter(|_| is_attached)
                 .filter_map(|it| Some(format!("shard {}: {}", it.shard, it.trouble()?))),
         );
-        let (style, verdict) = if self.current { (GREEN, "current") } else { (RED, "BEHIND") };
+        let is_only_unverified =
+            self.shards.iter().all(|it| it.trouble().is_none() || it.is_unverified());
+        let (style, verdict) = match self.current {
+            true => (GREEN, "current"),
+            false if is_only_unverified => (RED, "UNVERIFIED"),
+            false => (RED, "BEHIND"),
+        };
         lines.push(match &self.url {
             Some(url) => {
                 format!("{style}{verdict}{style:#}: {} lags by {} ms", printable(url), self.lag_ms)
@@ -220,16 +271,21 @@ impl Report {
 }
 
 impl Shard {
+    fn is_unverified(&self) -> bool {
+        self.copy.as_ref().is_some_and(|it| it.error.is_none() && it.unverified.is_some())
+    }
+
     /// Why its copy is not current.
     fn trouble(&self) -> Option<String> {
-        let Some(StoreCopy { restorable, lag_ms, error, .. }) = &self.copy else {
+        let Some(StoreCopy { restorable, unverified, lag_ms, error, .. }) = &self.copy else {
             return Some(
                 if self.has_leader { "it has no store" } else { "it has no leader" }.into(),
             );
         };
-        let why = match error {
+        let unverified = unverified.as_ref().map(|it| format!("unverified: {it}"));
+        let why = match error.as_ref().or(unverified.as_ref()) {
             Some(error) => printable(error),
-            None if !restorable => "its books and history are being copied".into(),
+            None if !restorable => "its books and history are being copied and checked".into(),
             None if *lag_ms > StoreStatus::LAG_MS_MAX => "the store is slow".into(),
             None => return None,
         };

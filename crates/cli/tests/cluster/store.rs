@@ -558,6 +558,23 @@ async fn nothing_is_shipped_to_a_folder_whose_volume_is_away() {
     store.catches_up_with(&dev).await;
 }
 
+/// Bug 543.
+#[tokio::test]
+async fn attaching_again_makes_no_store_of_a_bare_mount_point_unless_told_to() {
+    let (store, dev) = (Store::new(), Dev::start(1, 1).await);
+    store.attach(&dev).await;
+    fs::rename(store.path("store"), store.path("volume")).unwrap();
+    fs::create_dir(store.path("store")).unwrap();
+    dev.run(&format!("store attach {}", store.words())).await.says(1, "Mount its volume");
+    assert!(files_in(&store.path("store")).is_empty());
+
+    dev.run(&format!("store attach {} --new", store.words())).await.says(0, "current");
+    store.catches_up_with(&dev).await;
+    fs::copy(store.path("volume/tollgate-store"), store.path("store/tollgate-store")).unwrap();
+    let status = until(async || dev.run("store status").await, |it| it.code == Some(3));
+    status.await.says(3, "mount the right volume");
+}
+
 #[tokio::test]
 async fn a_shard_that_could_not_ship_is_not_taken_for_idle() {
     let (store, dev) = (Store::new(), Dev::start(2, 1).await);

@@ -146,8 +146,13 @@ pub struct StoreCopy {
     pub url: String,
     /// The public half of the key that it is encrypted for. Null if it is not.
     pub public_key: Option<String>,
-    /// False while the store lacks books that the log continues, as it does at first and after a long outage.
+    /// The ID in the file `tollgate-store` of its folder. Null if none is recorded.
+    pub id: Option<String>,
+    /// Whether its leader has lately found all in the store that a restore would read. False at first, and after a
+    /// long outage or a loss.
     pub restorable: bool,
+    /// Why the leader cannot tell that, although it has shipped everything. Null otherwise.
+    pub unverified: Option<String>,
     /// For how long its leader has had commits that a restore would lack.
     pub lag_ms: u64,
     /// Why shipping fails. Null while it works.
@@ -155,8 +160,9 @@ pub struct StoreCopy {
 }
 
 impl From<StoreStatus> for StoreCopy {
-    fn from(StoreStatus { url, public_key, is_restorable, lag_ms, error }: StoreStatus) -> Self {
-        Self { url, public_key, restorable: is_restorable, lag_ms, error }
+    fn from(status: StoreStatus) -> Self {
+        let StoreStatus { url, public_key, id, is_restorable, unverified, lag_ms, error } = status;
+        Self { url, public_key, id, restorable: is_restorable, unverified, lag_ms, error }
     }
 }
 

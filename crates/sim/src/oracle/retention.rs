@@ -12,7 +12,7 @@ impl Oracle {
         self.truth.archive(shard)
     }
 
-    /// From now on, no shard may forget an event before it has been [stored](Self::note_stored).
+    /// From now on, no shard may forget an event before it has been stored and [read back](Self::note_stored).
     pub fn expect_shelves(&mut self) {
         self.stored = Some(vec![0; self.logs.len()]);
     }

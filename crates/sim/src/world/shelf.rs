@@ -33,6 +33,8 @@ pub struct Keeper {
     reader: Arc<Reader>,
     /// The step for the volume that it is writing, and when that will be whole.
     writing: Option<(ShelfStep, Micros)>,
+    /// When it next reads the shelf back.
+    proof_at: Micros,
 }
 
 pub type Keepers = BTreeMap<HolderId, Keeper>;
@@ -83,10 +85,13 @@ impl World {
             };
             ShelfRead(result, outcome)
         }));
-        if let Some(ShelfStep::Extend { through, .. }) = step {
-            self.oracle.note_stored(node.shard, through);
-        }
+        let stored = replica.books().shelf().map_or(0, |it| it.through);
         let shelving = replica.shelving().expect("it leads");
+        if self.now >= keeper.proof_at {
+            keeper.proof_at = self.now + self.dice.scale(10 * MS..300 * MS);
+            shelving.proven = if self.dice.chance(FAILING) { 0 } else { stored };
+            self.oracle.note_stored(node.shard, shelving.proven);
+        }
         shelving.reader = Some(keeper.reader.clone());
         shelving.step = step.or(shelving.step.take());
         for read in reads {

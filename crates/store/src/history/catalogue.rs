@@ -55,6 +55,11 @@ pub fn topic_key((id, leg): Topic) -> u64 {
     }
 }
 
+/// The least key of any topic that is dated at this time or later.
+pub fn first_topic_key(date_ms: u64) -> u64 {
+    date_ms.saturating_mul(1 << 16)
+}
+
 /// The least and the greatest of some numbers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Bounds(pub u64, pub u64);
@@ -72,6 +77,11 @@ impl Bounds {
 
     pub fn join(&mut self, other: Self) {
         *self = Self(self.0.min(other.0), self.1.max(other.1));
+    }
+
+    /// Leaves out all that `other` does.
+    pub fn narrow(&mut self, other: Self) {
+        *self = Self(self.0.max(other.0), self.1.min(other.1));
     }
 
     pub fn has(self, number: u64) -> bool {
@@ -124,7 +134,7 @@ pub struct Part {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
     pub level: u8,
-    /// The store that it was written to, and its folder there.
+    /// The store that it was last written to or found in, and its folder there.
     pub url: String,
     pub folder: String,
     /// In its index: the files of each table, or its nodes.
@@ -134,6 +144,7 @@ pub struct Node {
     pub times: Bounds,
     /// Those of transfers, and those of tallies.
     pub topic_keys: [Bounds; 2],
+    /// How many files of entries other programs should read. That is none if they repeat an earlier volume's rows.
     pub entry_files: usize,
 }
 

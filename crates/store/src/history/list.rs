@@ -30,7 +30,7 @@ pub async fn files(pieces: &Pieces, mut nodes: Vec<Node>) -> Result<(String, boo
             let found = pieces.find(&node, INDEX, node.contents).await;
             is_whole &= found.is_ok();
             let url = found.map_or_else(|_| node.url.clone(), |(url, _)| url);
-            roots.insert(node.url.clone(), url.parse::<Url>()?.root().replace('"', "\"\""));
+            roots.insert(node.url.clone(), Url::recorded(&url)?.root().replace('"', "\"\""));
         }
         let root = &roots[&node.url];
         rows.push(format!("\"{root}/{}\",{count}\n", node.folder));

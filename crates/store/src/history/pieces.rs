@@ -1,7 +1,7 @@
 //! Fetches the pieces of the stored history, checks each against its hash, and keeps the latest in memory.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::BTreeSet,
     sync::{Arc, LazyLock},
 };
 
@@ -13,41 +13,33 @@ use futures::{
     stream::FuturesUnordered,
 };
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
-use tokio::{
-    sync::{Mutex, Semaphore},
-    task::spawn_blocking,
-};
 
 use super::{
     DEADLINE,
     catalogue::{Extent, INDEX, Key, Node, Part, Table},
+    inspector::Inspector,
     table::{self, Row},
 };
-use crate::{bucket::Bucket, object::Unsound};
+use crate::{Lane, Url, bucket::Bucket};
 
 /// It holds what leads to a month of a busy shard's entries several times over.
 const CACHE_BYTES: u64 = 16 << 20;
 /// What the cache spends on each piece, beside its contents.
 const PIECE_BYTES: usize = 256;
-/// Few enough that each arrives in time over a slow link.
-const CHECKED_AT_ONCE: usize = 8;
-static FETCHES: Semaphore = Semaphore::const_new(128);
-static CACHE: LazyLock<Cache<Name, (Piece, usize), ByBytes>> = LazyLock::new(|| {
+pub(super) static CACHE: LazyLock<Cache<Name, (Piece, usize), ByBytes>> = LazyLock::new(|| {
     // In shards, each would be too small for the largest pieces.
     let mut options = OptionsBuilder::new();
     options.shards(1).estimated_items_capacity(4_096).weight_capacity(CACHE_BYTES);
     let options = options.build().expect("it has both capacities");
     Cache::with_options(options, ByBytes, Default::default(), Default::default())
 });
-/// By URL.
-static BUCKETS: LazyLock<Mutex<HashMap<String, Bucket>>> = LazyLock::new(Mutex::default);
 
 /// The hash of some bytes, and which table or wallet of theirs is kept.
 type Name = ([u8; 16], u64);
 type Piece = Arc<dyn std::any::Any + Send + Sync>;
 
 #[derive(Clone)]
-struct ByBytes;
+pub(super) struct ByBytes;
 
 impl Weighter<Name, (Piece, usize)> for ByBytes {
     fn weight(&self, _: &Name, &(_, bytes): &(Piece, usize)) -> u64 {
@@ -128,27 +120,18 @@ impl Pieces {
         while let Some((result, url)) = answers.next().await {
             match result {
                 Ok(bytes) => return Ok((url, bytes)),
-                Err(error) => errors.push((url != node.url, format!("{error:#}"))),
+                Err(error) if self.copies.contains(&url) => {
+                    errors.push((url != node.url, format!("{error:#}")))
+                }
+                Err(error) => {
+                    let root = Url::recorded(&url)?.root();
+                    errors.push((false, format!("in the earlier store {root}: {error:#}")));
+                }
             }
         }
         errors.sort_unstable();
         errors.dedup_by(|one, other| one.1 == other.1);
         bail!(Vec::from_iter(errors.into_iter().map(|it| it.1)).join("; in another store: "))
-    }
-
-    /// Reads all that a volume has, and fails if any of it is missing or damaged.
-    pub async fn check(&self, volume: &Node) -> Result<()> {
-        for table in [Table::Events, Table::Entries, Table::Keys] {
-            for (number, file) in self.files(volume, table).await?.iter().enumerate() {
-                let (_, lists) = self.find(volume, INDEX, file.extent).await?;
-                let (_, cover) = postcard::from_bytes::<(Vec<Part>, Vec<Extent>)>(&lists)?;
-                let name = table.file(number);
-                for some in cover.chunks(CHECKED_AT_ONCE) {
-                    try_join_all(some.iter().map(|&it| self.find(volume, &name, it))).await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Pieces with the same bytes are of the same kind, since each has keys or hashes of its own.
@@ -177,21 +160,6 @@ pub fn part_with(parts: &[Part], key: Key) -> Option<(usize, Part, Option<Key>)>
 }
 
 async fn fetch(url: &str, name: &str, extent: Extent) -> Result<Bytes> {
-    let (bucket, _turn) = (open(url).await?, FETCHES.acquire().await?);
-    let bytes = bucket.get_range(name, extent.offset..extent.offset + extent.length).await?;
-    match bytes {
-        Some(bytes) if Extent::of(extent.offset, &bytes).hash == extent.hash => Ok(bytes),
-        Some(_) => bail!(Unsound { name: name.into(), how: "damaged" }),
-        None => bail!(Unsound { name: name.into(), how: "missing" }),
-    }
-}
-
-async fn open(text: &str) -> Result<Bucket> {
-    let mut all = BUCKETS.lock().await;
-    if !all.contains_key(text) {
-        let url = text.parse()?;
-        let bucket = spawn_blocking(move || Bucket::open(&url)).await??;
-        all.insert(text.into(), bucket.with_patience(DEADLINE * 2 / 3));
-    }
-    Ok(all[text].clone())
+    let bucket = Bucket::open(&Url::recorded(url)?, Lane::Reads)?.with_patience(DEADLINE * 2 / 3);
+    Inspector(bucket).extent(name, extent).await
 }

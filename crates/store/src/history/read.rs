@@ -159,7 +159,10 @@ impl Volumes {
             join_all(Vec::from_iter(fetches)).await;
             let mut last = None;
             for volume in some {
+                let mut next = volume.through + 1;
                 let take = |row: &Row| {
+                    // A volume whose end has been written again still has those rows.
+                    next = next.max(row.key.1 + 1);
                     last = Some(marker(row)?);
                     markers.extend(last.take_if(|_| count.is_multiple_of(Marker::SPACING)));
                     count += 1;
@@ -171,7 +174,7 @@ impl Volumes {
                     break;
                 }
                 result?;
-                key.1 = volume.through + 1;
+                key.1 = key.1.max(next);
             }
             markers.extend(last);
             if count > 0 {
@@ -228,11 +231,11 @@ impl Volumes {
             };
             self.scan((volume, Table::Keys), (key, 0), take).await.map(|()| numbers)
         };
-        let mut events = Vec::new();
+        let (mut events, mut seen) = (Vec::new(), std::collections::HashSet::new());
         let volumes = self.pieces.volumes(&self.nodes, &may_have).await?;
         for some in Vec::from_iter(months(volumes.iter().rev())) {
             let found = try_join_all(Vec::from_iter(some.into_iter().rev().map(numbers))).await?;
-            for number in found.concat().into_iter().rev() {
+            for number in found.concat().into_iter().rev().filter(|&it| seen.insert(it)) {
                 events.extend(
                     Some(self.event(number).await?).filter(|it| it.1.topic() == Some(topic)),
                 );

@@ -1,31 +1,22 @@
 //! Runs a leader's reads of its shelf on the threads for those, each within a deadline.
 
 use std::{
-    sync::{Arc, Mutex, OnceLock, mpsc},
+    sync::{Arc, Mutex, mpsc},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use tokio::{runtime::Runtime, task::spawn_blocking, time::timeout};
+use tokio::{task::spawn_blocking, time::timeout};
 use tollgate_ledger::{Query, Shelf};
 use tollgate_replica::{Fetched, ShelfReader};
 
-use super::{
-    Archive, DEADLINE, Home, LIST, catalogue, late::Late, list, lock, pieces::Pieces, read::Volumes,
-};
-use crate::Url;
+use super::{Archive, DEADLINE, LIST, catalogue, late::Late, list, pieces::Pieces, read::Volumes};
+use crate::{Lane, bucket::Bucket, lock};
 
 pub struct Reader {
     archive: Archive,
     copies: Mutex<Vec<String>>,
     late: Arc<tokio::sync::Mutex<Late>>,
-}
-
-/// Readers have their own thread, so that neither the log nor a base waits for them.
-fn runtime() -> &'static Runtime {
-    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-    let settle = || tollgate_storage::settle(tollgate_storage::Duty::Background);
-    RUNTIME.get_or_init(|| crate::new_runtime("store-reads", settle))
 }
 
 impl Reader {
@@ -45,19 +36,19 @@ impl Reader {
     pub fn keep_up(&self, shelf: Shelf) {
         if let Ok(mut late) = self.late.clone().try_lock_owned() {
             let archive = self.archive.clone();
-            runtime().spawn_blocking(move || late.catch_up(&archive, &shelf, 0));
+            Lane::Reads.runtime().spawn_blocking(move || late.catch_up(&archive, &shelf, 0));
         }
     }
 
     /// Writes the shelf's [list](list::files), and waits for that. Says whether it is whole.
-    pub(super) fn write_list(&self, shelf: &Shelf, home: &Home) -> Result<bool> {
+    pub(super) fn write_list(&self, shelf: &Shelf, bucket: &Bucket) -> Result<bool> {
         let (pieces, nodes) = (self.pieces(), catalogue::decode(&shelf.catalogue)?);
-        let (list, is_whole) = runtime().block_on(list::files(&pieces, nodes))?;
-        crate::bulk_runtime().block_on(home.open()?.put(LIST, list.into()))?;
+        let (list, is_whole) = Lane::Reads.runtime().block_on(list::files(&pieces, nodes))?;
+        Lane::Bulk.runtime().block_on(bucket.put(LIST, list.into()))?;
         Ok(is_whole)
     }
 
-    fn pieces(&self) -> Pieces {
+    pub(super) fn pieces(&self) -> Pieces {
         Pieces { copies: lock(&self.copies).clone() }
     }
 }
@@ -66,7 +57,7 @@ impl ShelfReader for Reader {
     fn fetch(&self, shelf: &Shelf, query: Query) -> mpsc::Receiver<Result<Fetched, String>> {
         let ((result, pending), archive) = (mpsc::channel(), self.archive.clone());
         let work = answer(self.pieces(), shelf.clone(), query, self.late.clone(), archive.clone());
-        runtime().spawn(async move {
+        Lane::Reads.runtime().spawn(async move {
             let late = || format!("no answer in {} s", DEADLINE.as_secs());
             let answer = timeout(DEADLINE, work).await.ok().with_context(late).flatten();
             if result.send(answer.map_err(|it| note_failure(&it))).is_ok() {
@@ -87,18 +78,6 @@ fn note_failure(error: &anyhow::Error) -> String {
         tracing::warn!(error, "cannot read the history in the store");
     }
     error
-}
-
-/// Reads all of a shelf, which is in the store at `url` unless it names another.
-pub fn check_shelf(shelf: &Shelf, url: &Url) -> Result<()> {
-    let (pieces, nodes) =
-        (Pieces { copies: vec![url.to_string()] }, catalogue::decode(&shelf.catalogue)?);
-    runtime().block_on(async {
-        for volume in pieces.volumes(&nodes, &|_| true).await? {
-            pieces.check(&volume).await?;
-        }
-        Ok(())
-    })
 }
 
 async fn answer(

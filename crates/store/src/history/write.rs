@@ -13,7 +13,7 @@ use super::{
     sort::Sorter,
     table::{self, FileWriter},
 };
-use crate::bucket::Bucket;
+use crate::{Lane, bucket::Bucket};
 
 /// What each of the two sorted tables may hold in memory.
 const RUN_BYTES: usize = 8 << 20;
@@ -35,12 +35,31 @@ pub struct Job<'a> {
 }
 
 /// Where a job stands between two events.
-struct Place {
+pub struct Place {
     shard: (ShardId, ShardMap),
-    through: u64,
-    /// The books' last event.
-    last: u64,
+    pub through: u64,
     balances: Balances,
+}
+
+impl Place {
+    /// The one after the last event of `books`.
+    pub fn of(books: Books) -> Self {
+        let (shard, through) = ((books.shard(), books.shard_map()), books.last_event());
+        Self { shard, through, balances: Balances::of(books) }
+    }
+
+    /// Takes the balances to just after another event.
+    pub fn seek(&mut self, events: &dyn Events, through: u64) -> Result<()> {
+        let ((shard, map), sign) = (self.shard, if through < self.through { -1 } else { 1 });
+        events.each(through.min(self.through), through.max(self.through), &mut |_, event| {
+            for id in event.histories().filter(|&id| map.shard_of(id) == shard) {
+                self.balances.add(id, sign * event.change_of(id));
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.through = through;
+        Ok(())
+    }
 }
 
 /// Those of all of a shard's wallets. As bytes they need no padding, so a wallet takes 29 to 57 bytes.
@@ -71,17 +90,19 @@ impl Balances {
 impl Job<'_> {
     /// Gives the steps that extend the shelf of `books` to `log`, each once its volume is whole.
     pub fn run(&self, books: Books, mut log: impl FnMut(ShelfStep)) -> Result<()> {
-        let mut nodes = catalogue::decode(&books.shelf().context("no shelf")?.catalogue)?;
+        let shelf = books.shelf().context("no shelf")?;
+        let (mut nodes, through) = (catalogue::decode(&shelf.catalogue)?, shelf.through);
         // A store that is down should not cost a pass over the events.
-        crate::bulk_runtime().block_on(self.bucket.has(super::LIST))?;
-        let mut place = self.rewind(books)?;
+        Lane::Bulk.runtime().block_on(self.bucket.has(super::LIST))?;
+        let (last, mut place) = (books.last_event(), Place::of(books));
+        place.seek(self.events, through)?;
         loop {
             let after = place.through;
-            if self.next_ms(&place)?.is_some() {
-                nodes.push(self.write_volume(&mut place)?);
+            if self.next_ms(place.through, last)?.is_some() {
+                nodes.push(self.write_volume(&mut place, last)?);
                 self.gather(&mut nodes)?;
             }
-            let next_ms = self.next_ms(&place)?;
+            let next_ms = self.next_ms(place.through, last)?;
             let until_ms = next_ms.filter(|&it| it < self.until_ms);
             let until_ms = until_ms.unwrap_or(self.until_ms - u64::from(next_ms.is_some()));
             let catalogue = catalogue::encode(&nodes);
@@ -96,37 +117,24 @@ impl Job<'_> {
         !(self.until_ms..self.now_ms + LEAD_MAX_MS).contains(&event.at_ms)
     }
 
-    /// The time of the next event, if that is due.
-    fn next_ms(&self, place: &Place) -> Result<Option<u64>> {
+    /// The time of the event `after` this one, if that is due and not beyond the `last`.
+    fn next_ms(&self, after: u64, last: u64) -> Result<Option<u64>> {
         let mut at_ms = None;
-        self.events.each(place.through, place.last, &mut |_, event| {
+        self.events.each(after, last, &mut |_, event| {
             at_ms = self.is_due(&event).then_some(event.at_ms);
             Ok(ControlFlow::Break(()))
         })?;
         Ok(at_ms)
     }
 
-    /// Takes the balances back to the end of the shelf.
-    fn rewind(&self, books: Books) -> Result<Place> {
-        let (through, last) = (books.shelf().context("no shelf")?.through, books.last_event());
-        let (shard, map) = (books.shard(), books.shard_map());
-        let mut balances = Balances::of(books);
-        self.events.each(through, last, &mut |_, event| {
-            for id in event.histories().filter(|&id| map.shard_of(id) == shard) {
-                balances.add(id, -event.change_of(id));
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok(Place { shard: (shard, map), through, last, balances })
-    }
-
-    fn write_volume(&self, place: &mut Place) -> Result<Node> {
+    /// Writes some of the events that follow `place`, through number `last` at most.
+    pub fn write_volume(&self, place: &mut Place, last: u64) -> Result<Node> {
         let (after, (shard, map)) = (place.through, place.shard);
         let mut volume = Volume::new(self.new_folder(after));
         let [mut entries, mut keys] = [(); 2].map(|()| Sorter::new(&self.scratch, RUN_BYTES));
         let (mut bytes, mut record, mut day) = (Vec::new(), Vec::new(), None);
         let (mut times, mut topic_keys) = (Bounds::default(), [Bounds::default(); 2]);
-        let last = place.last.min(after + self.events_max);
+        let last = last.min(after + self.events_max);
         self.events.each(after, last, &mut |number, event| {
             if !self.is_due(&event)
                 || *day.get_or_insert(event.at_ms / DAY_MS) < event.at_ms / DAY_MS
@@ -188,28 +196,31 @@ impl Job<'_> {
         while let Some(all @ [first, .., last]) = nodes.last_chunk::<FAN_OUT>()
             && first.level == last.level
         {
-            let (bucket, mut index) = (self.new_folder(first.after), Vec::new());
-            let mut node = Node {
-                level: first.level + 1,
-                url: self.url.clone(),
-                folder: bucket.full_name(""),
-                contents: Extent::append(&mut index, &&all[..]),
-                through: last.through,
-                entry_files: 0,
-                ..*first
-            };
-            for child in all {
-                node.times.join(child.times);
-                node.topic_keys
-                    .iter_mut()
-                    .zip(child.topic_keys)
-                    .for_each(|(it, more)| it.join(more));
-            }
-            put(&bucket, INDEX, index.into())?;
+            let node = self.write_parent(all, first.level + 1)?;
             nodes.truncate(nodes.len() - FAN_OUT);
             nodes.push(node);
         }
         Ok(())
+    }
+
+    /// Writes a node that lists `all` these.
+    pub fn write_parent(&self, all: &[Node], level: u8) -> Result<Node> {
+        let (first, last) = all.first().zip(all.last()).context("a node lists no others")?;
+        let (bucket, mut index) = (self.new_folder(first.after), Vec::new());
+        let mut node = Node {
+            level,
+            url: self.url.clone(),
+            folder: bucket.full_name(""),
+            contents: Extent::append(&mut index, &all),
+            through: last.through,
+            entry_files: 0,
+            ..*first
+        };
+        for child in all {
+            node.times.join(child.times);
+            node.topic_keys.iter_mut().zip(child.topic_keys).for_each(|(it, more)| it.join(more));
+        }
+        put(&bucket, INDEX, index.into()).map(|()| node)
     }
 
     fn new_folder(&self, after: u64) -> Bucket {
@@ -254,7 +265,7 @@ impl Volume {
 }
 
 /// One put that fails should not waste a day's volume.
-fn put(bucket: &Bucket, name: &str, bytes: Bytes) -> Result<()> {
-    let put = || crate::bulk_runtime().block_on(bucket.put(name, bytes.clone()));
+pub fn put(bucket: &Bucket, name: &str, bytes: Bytes) -> Result<()> {
+    let put = || Lane::Bulk.runtime().block_on(bucket.put(name, bytes.clone()));
     (1..PUTS_MAX).fold(put(), |result, _| result.or_else(|_| put()))
 }

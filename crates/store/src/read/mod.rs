@@ -15,7 +15,7 @@ use self::{
     place::Place,
     shard::{End, Shard},
 };
-use crate::{Key, Url, block_on, bucket::Bucket, layout};
+use crate::{Key, Lane, Url, block_on, bucket::Bucket, layout};
 
 /// A recovery goes on past the end of a shard's log if that is this much before the newest.
 const STALE_MS: u64 = 2_000;
@@ -69,7 +69,7 @@ impl Moment {
 
 impl Source {
     pub fn open(url: &Url, Choice { key, cluster, branches }: Choice) -> Result<Self> {
-        let bucket = Bucket::open(url)?;
+        let bucket = Bucket::open(url, Lane::Log)?;
         let names = block_on(bucket.list(""))?;
         let all = Vec::from_iter(names.iter().filter_map(|it| layout::parse_cluster_folder(it)));
         let ids = BTreeSet::from_iter(all.iter().map(|it| it.0));

@@ -4,7 +4,7 @@
 
 use std::{iter, path::Path};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tollgate_ledger::{Archive, Binder, Books, Event, Op, ReshardStep, ShardId};
@@ -77,8 +77,11 @@ pub async fn run(
     );
 
     let (mut applied, goal) = (base.position, place.position());
-    let mut objects =
-        read_all::<LogHeader>(shard, log_between(shard, &base, place).await?, LOGS_AHEAD);
+    let mut objects = read_all::<LogHeader>(
+        shard,
+        base.log_through(&shard.bucket, place.name).await?,
+        LOGS_AHEAD,
+    );
     while applied.index < goal.index
         && let Some(object) = objects.try_next().await?
     {
@@ -125,17 +128,8 @@ async fn read_events(
     archive: &mut DiskArchive,
 ) -> Result<u64> {
     let all = Segment::list(&shard.bucket, if wants_all { 0 } else { forgotten }).await?;
-    let rooted = Segment::rooted(&all, forgotten);
-    let (mut needed, mut end) = (Vec::new(), base.last_event);
-    while end.number > forgotten {
-        let Some(segment) = rooted.get(&end).or_else(|| all.iter().find(|it| it.last == end))
-        else {
-            let name = format!("events/*-{:012}-{:016x}", end.number, end.hash);
-            bail!("the store's object {} is missing", shard.bucket.missing_name(&name));
-        };
-        needed.push(*segment);
-        end = segment.after;
-    }
+    let mut needed = base.segments(&shard.bucket, &all, forgotten)?;
+    let mut end = needed.last().map_or(base.last_event, |it| it.after);
     if wants_all {
         for segment in all.iter().rev() {
             if segment.last == end {
@@ -164,22 +158,7 @@ async fn read_events(
     Ok(forgotten)
 }
 
-/// The objects that have the entries after `base`, up to `place`.
-async fn log_between(shard: &Shard, base: &Base, place: &Place) -> Result<Vec<String>> {
-    let (mut names, mut last) = (Vec::new(), place.name);
-    while last.writer > base.log.writer {
-        names.extend((0..=last.number).rev().map(|it| last.at(it).path()));
-        let Some(previous) = shard.read(last.at(0)).await?.header.previous else { break };
-        last = previous;
-    }
-    if last.writer == base.log.writer {
-        names.extend((base.log.number..=last.number).rev().map(|it| last.at(it).path()));
-    }
-    names.reverse();
-    Ok(names)
-}
-
-/// Reads on the store's own thread, since the caller's is often too busy for a deadline to mean anything.
+/// Reads on the store's own thread, since the caller's is often busy.
 fn read_all<H: DeserializeOwned + Send + 'static>(
     shard: &Shard,
     names: Vec<String>,

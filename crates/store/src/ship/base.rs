@@ -15,6 +15,7 @@ use super::{
     queue::{Frozen, Shared},
 };
 use crate::{
+    Lane,
     bucket::Bucket,
     layout::{Bare, Base, EventId, Segment},
     object,
@@ -43,7 +44,7 @@ pub async fn ship(job: Arc<Job>, shared: Arc<Shared>) -> Option<Base> {
     let mut pause = PAUSE_MIN;
     while !shared.lock().has_ended {
         let attempt = async {
-            Task { job: &job, shared: &shared, bucket: job.home.open().await? }.run().await
+            Task { job: &job, shared: &shared, bucket: job.home.open(Lane::Bulk)? }.run().await
         };
         let result = attempt.await;
         let error = result.as_ref().err().map(|it| format!("{it:#}"));
@@ -63,6 +64,7 @@ pub async fn ship(job: Arc<Job>, shared: Arc<Shared>) -> Option<Base> {
 
 impl Task<'_> {
     async fn run(&self) -> Result<Base> {
+        self.replace_damaged().await?;
         let known = self.shared.lock().stored_event;
         let mut stored = match known {
             Some(stored) => stored,
@@ -86,6 +88,7 @@ impl Task<'_> {
             stored =
                 self.ship_segment(stored, books.last_event(), books.horizon().forgotten()).await?;
         }
+        self.shared.lock().findings.note_books(position, books.horizon().forgotten());
         let mut base = Base { position, log, parts: 0, bytes: 0, last_event: stored };
         let mut body = Vec::new();
         for number in 0..PAGES {
@@ -97,6 +100,21 @@ impl Task<'_> {
             }
         }
         Ok(base)
+    }
+
+    /// Writes the events of each damaged segment again. A listing would still show it, so it needs the same end.
+    async fn replace_damaged(&self) -> Result<()> {
+        let damaged = self.shared.lock().findings.damaged.clone();
+        for segment in damaged {
+            let (_turn, (_, forgotten)) = (TURNS.acquire().await?, self.events());
+            let is_kept = segment.after.number >= forgotten;
+            let after = if is_kept { segment.after } else { EventId::forgotten(forgotten) };
+            if after.number < segment.last.number {
+                self.write_segment(after, (segment.last.number, usize::MAX), forgotten).await?;
+            }
+            self.shared.lock().findings.damaged.remove(&segment);
+        }
+        Ok(())
     }
 
     /// The numbers of the books' last event, and of the last that they have forgotten.
@@ -122,9 +140,22 @@ impl Task<'_> {
 
     /// Ships some of the events that follow `after`, through number `last` at most, and gives the last of them.
     async fn ship_segment(&self, after: EventId, last: u64, forgotten: u64) -> Result<EventId> {
+        let stored = self.write_segment(after, (last, OBJECT_BYTES), forgotten).await?;
+        // After a gap the store is looked at anew, since it may have been emptied.
+        let mut state = self.shared.lock();
+        state.stored_event = state.is_restorable.then_some(stored);
+        Ok(stored)
+    }
+
+    async fn write_segment(
+        &self,
+        after: EventId,
+        (last, bytes_max): (u64, usize),
+        forgotten: u64,
+    ) -> Result<EventId> {
         let (mut segment, mut body, mut bytes) =
             (Segment { after, last: after }, Vec::new(), Vec::new());
-        while segment.last.number < last && body.len() < OBJECT_BYTES {
+        while segment.last.number < last && body.len() < bytes_max {
             let first = segment.last.number + 1;
             let events = self.job.events.read(first..(first + READ_EVENTS).min(last + 1))?;
             let Some(newest) = events.last() else {
@@ -143,9 +174,6 @@ impl Task<'_> {
             yield_now().await;
         }
         self.put(&segment.path(), body).await?;
-        // After a gap the store is looked at anew, since it may have been emptied.
-        let mut state = self.shared.lock();
-        state.stored_event = state.is_restorable.then_some(segment.last);
         Ok(segment.last)
     }
 

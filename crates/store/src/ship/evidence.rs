@@ -13,6 +13,7 @@ use tollgate_consensus::{Position, Shipped};
 
 use super::home::Home;
 use crate::{
+    Lane,
     layout::{LogHeader, Writer},
     object::Object,
 };
@@ -27,7 +28,7 @@ pub struct Evidence(Arc<OnceLock<Position>>);
 impl Evidence {
     pub fn seek(home: Home) -> Self {
         let found = Arc::default();
-        crate::runtime().spawn(insist(home, Arc::downgrade(&found)));
+        Lane::Log.runtime().spawn(insist(home, Arc::downgrade(&found)));
         Self(found)
     }
 
@@ -54,7 +55,7 @@ async fn insist(home: Home, found: Weak<OnceLock<Position>>) {
 
 /// It goes by the latest writer, and not by the highest term, which may be of commits that an operator has given up.
 async fn last_commit(home: &Home) -> Result<Position> {
-    let bucket = home.open().await?.with_patience(PATIENCE);
+    let bucket = home.open(Lane::Log)?.with_patience(PATIENCE);
     bucket.check_volume().await?;
     for writer in Writer::list(&bucket).await?.into_iter().rev() {
         if let Some(name) = writer.last(&bucket).await? {

@@ -1,19 +1,18 @@
 //! Where a shard's objects go.
 
 use anyhow::Result;
-use tokio::task::spawn_blocking;
 use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, StoreTarget};
 
-use crate::{bucket::Bucket, layout};
+use crate::{Lane, bucket::Bucket, layout};
 
 pub struct Home {
     pub target: StoreTarget,
     pub shard: ShardId,
-    cluster_folder: String,
-    shards: u16,
+    pub cluster_folder: String,
+    pub shards: u16,
     /// How many there were before each doubling.
-    earlier: Vec<u16>,
+    pub earlier: Vec<u16>,
 }
 
 impl Home {
@@ -28,11 +27,17 @@ impl Home {
         }
     }
 
-    /// Each runtime needs its own, since a connection belongs to the one that has opened it.
-    pub async fn open(&self) -> Result<Bucket> {
-        let url = self.target.url.parse()?;
-        let cluster =
-            spawn_blocking(move || Bucket::open(&url)).await??.within(&self.cluster_folder);
-        Ok(layout::open_shard(&cluster, (self.shard, self.shards), &self.earlier))
+    pub fn open(&self, lane: Lane) -> Result<Bucket> {
+        self.open_shard(self.shard, lane)
+    }
+
+    /// The next shard, unless the cluster has only this one.
+    pub fn neighbour(&self) -> Option<ShardId> {
+        (self.shards > 1).then_some((self.shard + 1) % self.shards)
+    }
+
+    pub fn open_shard(&self, shard: ShardId, lane: Lane) -> Result<Bucket> {
+        let cluster = Bucket::attached(&self.target, lane)?.within(&self.cluster_folder);
+        Ok(layout::open_shard(&cluster, (shard, self.shards), &self.earlier))
     }
 }

@@ -9,14 +9,14 @@ use tokio::{
 };
 use tollgate_consensus::Position;
 use tollgate_storage::EventReader;
-use tollgate_wire::clock;
 
 use super::{
-    base,
+    base, check,
     home::Home,
     queue::{Item, Shared},
 };
 use crate::{
+    Lane,
     bucket::Bucket,
     layout::{Base, Footing, LogHeader, LogName, Writer},
     object::{self, Object, Unsound},
@@ -36,8 +36,6 @@ const PARENT_WAIT: Duration = Duration::from_secs(4);
 const OBJECT_BYTES: usize = 8 << 20;
 /// A restore reads about this many objects of a shard's log at most.
 const OBJECTS_PER_BASE_MAX: u64 = 1_800;
-/// How often it looks whether the store still has its base.
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Job {
     pub home: Home,
@@ -75,6 +73,7 @@ pub async fn run(job: Job, shared: Arc<Shared>, is_salvage: bool) {
     };
     tokio::select! {
         () = ship(job.clone(), &shared), if !is_salvage => {}
+        () = check::run(&job, &shared), if !is_salvage => {}
         () = salvage(&job, &shared), if is_salvage => {}
         () = linger => {}
     }
@@ -82,7 +81,7 @@ pub async fn run(job: Job, shared: Arc<Shared>, is_salvage: bool) {
 
 /// Ships what a follower has applied of a leader that is gone, if that adds to the store's log.
 async fn salvage(job: &Job, shared: &Shared) {
-    let bucket = insist(job, shared, |_| job.home.open()).await;
+    let bucket = insist(job, shared, |_| async { job.home.open(Lane::Log) }).await;
     let found = insist(job, shared, |it| Chain::find(bucket.with_patience(it), job));
     let (mut chain, is_outranked) = found.await;
     let last = chain.last.map(|it| it.1);
@@ -95,7 +94,7 @@ async fn salvage(job: &Job, shared: &Shared) {
 }
 
 async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
-    let bucket = insist(&job, shared, |_| job.home.open()).await;
+    let bucket = insist(&job, shared, |_| async { job.home.open(Lane::Log) }).await;
     let find = || insist(&job, shared, |it| Chain::find(bucket.with_patience(it), &job));
     let (began, (mut chain, mut is_outranked)) = (Instant::now(), find().await);
     while job.is_first_of_half
@@ -113,7 +112,7 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
         }
     }
     shared.lock().stored_event = chain.footing.bases.last().map(|it| it.last_event);
-    let (mut bases, mut check_at) = (JoinSet::new(), Instant::now());
+    let mut bases = JoinSet::new();
     loop {
         shared.lock().next = Some(chain.next);
         chain.new_base = bases.try_join_next().and_then(Result::ok).flatten().or(chain.new_base);
@@ -130,35 +129,41 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
             chain.new_base.inspect(|_| shared.push_mark());
             continue;
         }
-        let is_emptied = Instant::now() >= check_at && {
-            check_at = Instant::now() + CHECK_INTERVAL;
-            chain.lacks_base(&bucket).await
-        };
-        if is_emptied {
+        let (is_lost, outnumbered_by) = shared.lock().findings.take_orders();
+        if is_lost {
+            // A base that is under way may rest on what is lost.
             (bases, chain.new_base) = (JoinSet::new(), None);
         }
-        if !is_continued || is_emptied {
+        if !is_continued || is_lost {
             chain.note_gap(&job, items[0].slice.after);
             let mut state = shared.lock();
             (state.is_restorable, state.stored_event) = (false, None);
+            state.findings.begin_again();
+        }
+        if let Some(number) = outnumbered_by.filter(|&it| it > chain.next.writer.number) {
+            let writer = Writer { number: number + 1, ..chain.next.writer };
+            chain.next = LogName { writer, number: 0 };
         }
         let was_restorable = !chain.footing.bases.is_empty();
         chain.write(&job, shared, &bucket, items).await;
 
         let mut state = shared.lock();
         state.is_restorable = !chain.footing.bases.is_empty();
-        state.based_at = if was_restorable { state.based_at } else { Some(clock::now()) };
+        let tip = chain.last.zip(chain.footing.bases.last());
+        state.findings.tip = tip.map(|((name, _), &base)| check::Tip { name, base });
+        state.based_at = if was_restorable { state.based_at } else { Some(super::now()) };
         state.behind_since = state.behind_since.filter(|_| !state.is_restorable);
-        if !has_ended && bases.is_empty() && chain.needs_base(job.base_after_bytes) {
+        if !state.has_ended && bases.is_empty() && chain.needs_base(job.base_after_bytes) {
             state.next = Some(chain.next);
-            bases.spawn_on(base::ship(job.clone(), shared.clone()), crate::bulk_runtime().handle());
+            let base = base::ship(job.clone(), shared.clone());
+            state.base_task = Some(bases.spawn_on(base, &Lane::Bulk.handle()));
         }
         drop(state);
         chain.new_base.inspect(|_| shared.push_mark());
     }
 }
 
-/// Tries until it works, and shows the error meanwhile. Each attempt is given its deadline.
+/// Tries until it works, and shows the error meanwhile. Each attempt is told how long it may be silent.
 async fn insist<T, F: Future<Output = Result<T>>>(
     job: &Job,
     shared: &Shared,
@@ -213,20 +218,7 @@ impl Chain {
         Ok((chain, writers.iter().any(outranks)))
     }
 
-    /// Whether the store says that its last base is not there, as it does once somebody has emptied it.
-    async fn lacks_base(&mut self, bucket: &Bucket) -> bool {
-        let Some(base) = self.footing.bases.last() else { return false };
-        let bucket = bucket.with_patience(PATIENCE_MIN);
-        let is_missing = matches!(bucket.has(&base.part(0)).await, Ok(false))
-            && bucket.check_volume().await.is_ok();
-        if is_missing {
-            tracing::warn!("the store's object {} is missing", bucket.full_name(&base.part(0)));
-            self.footing = Footing::default();
-        }
-        is_missing
-    }
-
-    /// The log goes on after this entry, which the store lacks.
+    /// The log goes on after this entry, which the store lacks or cannot be restored to.
     fn note_gap(&mut self, job: &Job, after: Position) {
         let Footing { bases, before_gap, .. } = std::mem::take(&mut self.footing);
         let restorable = self.last.filter(|_| !bases.is_empty()).map(|it| it.0);

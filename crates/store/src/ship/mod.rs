@@ -1,10 +1,14 @@
-//! An event loop's side of shipping. It fills each leader's [`queue`], from which a task writes the [`log`].
+//! An event loop's side of shipping. It fills each leader's [`queue`], from which a task writes the [`log`],
+//! and [`check`]s that a restore would find it.
 
 mod base;
+mod check;
 mod evidence;
 mod home;
 mod log;
 mod queue;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeMap,
@@ -25,6 +29,7 @@ use self::{
     home::Home,
     queue::{Frozen, Item, Shared},
 };
+use crate::Lane;
 
 /// How often a loop looks at its replicas.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -182,6 +187,11 @@ impl Shipments {
     }
 }
 
+/// The time, which a test may have paused.
+fn now() -> Instant {
+    if cfg!(test) { tokio::time::Instant::now().into_std() } else { tollgate_wire::clock::now() }
+}
+
 /// The index with which the term of the `applied` entry began, or else that entry's own.
 fn first_index(books: &Books, applied: Position) -> u64 {
     match books.lineage()[..] {
@@ -219,7 +229,7 @@ impl Shipment {
             usize::MAX,
         );
         shared.push_mark();
-        let task = crate::runtime().spawn(log::run(job, shared.clone(), is_salvage));
+        let task = Lane::Log.runtime().spawn(log::run(job, shared.clone(), is_salvage));
         Self { target, queued: led, queued_at: now, led_ms: 0, idle_at: None, shared, task }
     }
 

@@ -6,12 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::sync::{Notify, oneshot};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::AbortHandle,
+};
 use tollgate_consensus::Position;
 use tollgate_ledger::{Archive, Books};
 use tollgate_replica::{Replica, Slice};
 use tollgate_wire::{StoreStatus, StoreTarget};
 
+use super::check::Findings;
 use crate::layout::{EventId, LogName};
 
 /// A first base is of use only once every other shard has shipped its log up to that time.
@@ -68,15 +72,19 @@ pub struct State {
     pub last_event: u64,
     pub forgotten: u64,
     pub wants_books: Option<oneshot::Sender<Frozen>>,
+    /// It must end with the shipment, or a store that hangs would keep its turn from the next.
+    pub base_task: Option<AbortHandle>,
     /// The object of the log that is being written, or comes next.
     pub next: Option<LogName>,
     /// The history in the store is known to be whole through this event.
     pub stored_event: Option<EventId>,
+    /// Whether the log that it has written names a base. Only the `findings` tell whether the store has them.
     pub is_restorable: bool,
     /// When the first base since the last gap was named in the log.
     pub based_at: Option<Instant>,
     /// How old the oldest commit is that has left the queue, and cannot be restored yet.
     pub behind_since: Option<Instant>,
+    pub findings: Findings,
     pub log_error: Option<String>,
     pub base_error: Option<String>,
 }
@@ -91,20 +99,21 @@ impl Shared {
             last_event: books.last_event(),
             forgotten: books.horizon().forgotten(),
             wants_books: None,
+            base_task: None,
             next: None,
             stored_event: None,
             is_restorable: false,
             based_at: None,
             behind_since: Some(now),
+            findings: Findings::new(now),
             log_error: None,
             base_error: None,
         };
         Self { state: Mutex::new(state), changed: Notify::new(), ended: Notify::new() }
     }
 
-    /// A task that has panicked must not take an event loop with it.
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+        crate::lock(&self.state)
     }
 
     /// Queues `items`, which end at `mark`. Older ones are dropped as far as they have no `room`.
@@ -120,7 +129,7 @@ impl Shared {
     /// Has an object written, even if there are no entries for it.
     pub fn push_mark(&self) {
         let mut state = self.lock();
-        let mark = Item { since: tollgate_wire::clock::now(), ..state.mark.clone() };
+        let mark = Item { since: super::now(), ..state.mark.clone() };
         state.queued_bytes += mark.bytes();
         state.queue.push_back(mark);
         self.changed.notify_one();
@@ -150,6 +159,7 @@ impl Shared {
     pub fn end(&self) {
         let mut state = self.lock();
         (state.has_ended, state.wants_books) = (true, None);
+        state.base_task.take().inspect(AbortHandle::abort);
         self.changed.notify_one();
         self.ended.notify_one();
     }
@@ -164,13 +174,19 @@ impl Shared {
     pub fn status(&self, now: Instant, target: &StoreTarget) -> StoreStatus {
         let state = self.lock();
         let since = state.behind_since.or(state.queue.front().map(|it| it.since));
+        let doubt = state.findings.doubt(now);
+        let since = since.into_iter().chain(doubt.as_ref().map(|it| it.since)).min();
+        let errors = [&state.log_error, &state.base_error, &state.findings.repeated_loss];
         StoreStatus {
             url: target.url.clone(),
             public_key: target.public_key.clone(),
+            id: target.id.clone(),
             is_restorable: state.is_restorable
+                && doubt.is_none()
                 && state.based_at.is_none_or(|at| now >= at + SETTLING),
+            unverified: doubt.and_then(|it| it.why).filter(|_| state.is_restorable),
             lag_ms: since.map_or(0, |it| now.saturating_duration_since(it).as_millis() as u64),
-            error: state.log_error.clone().or_else(|| state.base_error.clone()),
+            error: errors.into_iter().find_map(Clone::clone),
         }
     }
 }

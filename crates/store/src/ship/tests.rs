@@ -1,0 +1,271 @@
+//! The real tasks that ship and check, against a store that fails in every way. Time is paused, so minutes take none.
+//!
+//! Whenever the status says `current`, the real restore must work. And once the faults are over, it must say so.
+
+use std::collections::VecDeque;
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tempfile::TempDir;
+use tollgate_consensus::Entry;
+use tollgate_ledger::{Amount, Batch, Kind, Op, Reason, ShardId, Stage, Transfer, VERSION_19};
+use tollgate_wire::StoreStatus;
+
+use super::*;
+use crate::{
+    Choice, Source,
+    bucket::fake::{Fake, Weather},
+};
+
+const SHARDS: u16 = 2;
+const START_MS: u64 = 1_800_000_000_000;
+const WEATHERS: [Weather; 7] = [
+    Weather::Fine,
+    Weather::Slow(2_000),
+    Weather::Hung,
+    Weather::Failing(0.3),
+    Weather::Failing(1.0),
+    Weather::LatePuts,
+    Weather::StaleLists,
+];
+
+/// Does for one shard what its replicas and their event loops do.
+struct Shard {
+    books: Books,
+    archive: DiskArchive,
+    applied: Position,
+    tail: VecDeque<Item>,
+    /// What its leader ships, and where to.
+    shipment: Option<(Arc<Shared>, StoreTarget)>,
+    _folder: TempDir,
+}
+
+impl Shard {
+    fn new(shard: ShardId) -> Self {
+        let _folder = TempDir::new().unwrap();
+        let archive = tollgate_storage::scratch_archive(_folder.path()).unwrap();
+        let (books, applied) = (Books::new(shard, SHARDS), Position::default());
+        Self { books, archive, applied, tail: VecDeque::new(), shipment: None, _folder }
+    }
+
+    fn mark(&self) -> Item {
+        Item::of(now(), Slice::empty(self.applied, &self.books).into())
+    }
+
+    fn commit(&mut self, term: u64, batch: Batch) -> Item {
+        let (mut slice, data) = (Slice::empty(self.applied, &self.books), batch.encode());
+        batch
+            .ops
+            .iter()
+            .for_each(|op| self.books.apply(op, batch.at_ms, &mut self.archive).unwrap());
+        self.applied = Position { term, index: self.applied.index + 1, nonce: term };
+        slice.push(&Entry { position: self.applied, data: data.into() }, batch.at_ms);
+        self.tail.push_back(Item::of(now(), slice.into()));
+        self.tail.drain(..self.tail.len().saturating_sub(8));
+        self.tail[self.tail.len() - 1].clone()
+    }
+
+    fn elect(&mut self, target: StoreTarget, at_ms: u64) {
+        self.shipment.take().inspect(|it| it.0.end());
+        let ops = vec![Op::Upgrade(Stage::at(VERSION_19))];
+        self.commit(self.applied.term + 1, Batch { at_ms, ops });
+        let (shard, cluster_folder) = (self.books.shard(), "c.plain".into());
+        let job = log::Job {
+            home: Home {
+                target: target.clone(),
+                shard,
+                cluster_folder,
+                shards: SHARDS,
+                earlier: Vec::new(),
+            },
+            led: self.applied,
+            led_index: self.applied.index,
+            is_stranger: Box::new(|_, _| false),
+            is_first_of_half: false,
+            base_after_bytes: 3_000,
+            events: self.archive.handle().reader(),
+        };
+        let shared = Arc::new(Shared::new(now(), self.mark(), &self.books));
+        shared.push(self.tail.iter().cloned().collect(), self.mark(), usize::MAX);
+        tokio::spawn(log::run(job, shared.clone(), false));
+        self.shipment = Some((shared, target));
+    }
+
+    /// Decides a transfer, and moves the horizon if there is a retention.
+    fn work(&mut self, at_ms: u64, retention_ms: Option<u64>) {
+        let wallet = 2 + self.books.shard();
+        let id =
+            format!("{wallet}:{:08x}-{:04x}-7000-8000-000000000000", at_ms >> 16, at_ms as u16);
+        let issue = Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
+        let mut ops = vec![Op::Reject(issue, Reason::UnknownPayee, None)];
+        ops.extend(retention_ms.map(|it| Op::Forget(at_ms - it)));
+        let item = self.commit(self.applied.term, Batch { at_ms, ops });
+        let (shared, _) = self.shipment.as_ref().unwrap();
+        shared.push(vec![item], self.mark(), 10_000);
+        if let Some(asker) = shared.note_books(&self.books) {
+            _ = asker.send(Frozen { position: self.applied, books: self.books.clone() });
+        }
+    }
+
+    fn status(&self) -> StoreStatus {
+        let (shared, target) = self.shipment.as_ref().unwrap();
+        shared.status(now(), target)
+    }
+}
+
+struct Cluster {
+    store: Fake,
+    shards: Vec<Shard>,
+    at_ms: u64,
+    retention_ms: Option<u64>,
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.shards.iter().flat_map(|it| &it.shipment).for_each(|it| it.0.end());
+    }
+}
+
+impl Cluster {
+    fn new(seed: u64, retention_ms: Option<u64>) -> Self {
+        let (store, mut shards) = (Fake::new(seed), Vec::from_iter((0..SHARDS).map(Shard::new)));
+        shards.iter_mut().for_each(|it| it.elect(store.target(), START_MS));
+        Self { store, shards, at_ms: START_MS, retention_ms }
+    }
+
+    async fn live(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.at_ms += 1_000;
+            self.shards.iter_mut().for_each(|it| it.work(self.at_ms, self.retention_ms));
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn is_current(&self) -> bool {
+        let is_current = |it: StoreStatus| {
+            it.is_restorable && it.error.is_none() && it.lag_ms <= StoreStatus::LAG_MS_MAX
+        };
+        self.shards.iter().map(Shard::status).all(is_current)
+    }
+
+    async fn await_current(&mut self, what: &str) {
+        for _ in 0..120 {
+            if self.is_current() {
+                return self.assert_restorable(what);
+            }
+            self.live(1).await;
+        }
+        panic!("{what}: {:#?}", Vec::from_iter(self.shards.iter().map(Shard::status)));
+    }
+
+    fn assert_restorable(&self, what: &str) {
+        let (url, at_ms) = (self.store.copy().url, self.at_ms);
+        let restore = move || {
+            let source = Source::open(&url, Choice::default())?;
+            let moment = source.moment(None)?;
+            anyhow::ensure!(at_ms - moment.whole_ms <= 2 * StoreStatus::LAG_MS_MAX, "it is old");
+            (0..SHARDS).try_for_each(|shard| {
+                source.replay(&moment, shard, u64::MAX, TempDir::new()?.path()).map(drop)
+            })
+        };
+        let result = std::thread::spawn(restore).join().unwrap();
+        result.unwrap_or_else(|error| panic!("{what}: the store is current, but {error:#}"));
+    }
+
+    /// One of the latest objects in some shard's folder of this kind, or any segment of events.
+    fn pick(&self, dice: &mut StdRng) -> Option<String> {
+        let kind = *["log", "books", "events"].choose(dice)?;
+        let folder = format!("shard-{}-of-{SHARDS}/{kind}/", dice.random_range(0..SHARDS));
+        let state = self.store.state();
+        let names = Vec::from_iter(state.objects.keys().filter(|it| it.contains(&folder)));
+        let count = if kind == "events" { names.len() } else { 1 };
+        names[names.len().saturating_sub(count)..].choose(dice).map(|&it| it.clone())
+    }
+}
+
+/// The tasks take turns that all clusters of a process share, so one test has them all.
+#[tokio::test(start_paused = true)]
+async fn a_store_is_current_only_if_it_can_be_restored_and_always_gets_there() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(12, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        live_through_faults(seed).await;
+    }
+    two_stores_at_one_url_are_not_current().await;
+    a_deposed_leader_that_writes_late_makes_no_second_history().await;
+}
+
+/// Bugs 543 and 545.
+async fn live_through_faults(seed: u64) {
+    let dice = &mut StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::new(seed, dice.random_bool(0.5).then_some(200_000));
+    cluster.await_current(&format!("seed {seed}")).await;
+    for round in 0..6 {
+        let (weather, earlier) = (*WEATHERS.choose(dice).unwrap(), cluster.store.copy());
+        cluster.store.state().weather = weather;
+        let mut what = format!("seed {seed}, round {round}, {weather:?}");
+        for _ in 0..dice.random_range(1..8) {
+            cluster.live(dice.random_range(1..12)).await;
+            if cluster.is_current() {
+                cluster.assert_restorable(&what);
+            }
+            if dice.random_bool(0.15) {
+                let (target, at_ms) = (cluster.store.target(), cluster.at_ms);
+                cluster.shards[dice.random_range(0..usize::from(SHARDS))].elect(target, at_ms);
+            }
+        }
+        cluster.store.state().weather = Weather::Fine;
+        // It may take this long to notice. Only a scrub finds damage.
+        let (mishap, seconds) = match (dice.random_range(0..5), cluster.pick(dice)) {
+            (0, _) => {
+                cluster.store.state().objects.clear();
+                ("emptied".into(), 31)
+            }
+            (1, _) => {
+                cluster.store.state().objects = earlier.state().objects.clone();
+                ("swapped for an older copy".into(), 31)
+            }
+            (2, Some(name)) => {
+                cluster.store.state().objects.remove(&name);
+                (format!("lost {name}"), 31)
+            }
+            (3, Some(name)) => {
+                cluster.store.damage(&name);
+                (format!("damaged {name}"), 120)
+            }
+            _ => ("no mishap".into(), 0),
+        };
+        what = format!("{what}, {mishap}");
+        cluster.live(seconds).await;
+        cluster.await_current(&what).await;
+    }
+}
+
+/// Bug 543. That is what a machine has whose volume is not mounted.
+async fn two_stores_at_one_url_are_not_current() {
+    let mut cluster = Cluster::new(0, None);
+    cluster.await_current("at first").await;
+    cluster.shards[1].elect(cluster.store.copy().target(), cluster.at_ms);
+    cluster.live(25).await;
+    for status in cluster.shards.iter().map(Shard::status) {
+        assert!(!status.is_restorable && status.lag_ms > StoreStatus::LAG_MS_MAX, "{status:?}");
+        assert!(status.unverified.unwrap().contains("different stores"));
+    }
+    cluster.shards[1].elect(cluster.store.target(), cluster.at_ms);
+    cluster.await_current("once they share it").await;
+}
+
+async fn a_deposed_leader_that_writes_late_makes_no_second_history() {
+    let mut cluster = Cluster::new(0, None);
+    cluster.await_current("at first").await;
+    let first = cluster.store.state().objects.keys().find(|it| it.contains("/log/")).cloned();
+    cluster.shards[0].elect(cluster.store.target(), cluster.at_ms);
+    cluster.live(5).await;
+    // The first leader's first object, as if that had been written only now.
+    let (name, home) =
+        (first.unwrap(), crate::bucket::Bucket::open(&cluster.store.url, Lane::Log).unwrap());
+    let header =
+        crate::object::Object::<serde_json::Value>::read(&home, &name).await.unwrap().header;
+    let name = name.replace("/log/000000-", "/log/000002-");
+    home.put(&name, crate::object::seal(&home, &name, &header, Vec::new(), None)).await.unwrap();
+    cluster.live(15).await;
+    cluster.await_current("after its late write").await;
+}
