@@ -10,13 +10,14 @@ use tollgate_ledger::{
 };
 
 use super::{
-    DAY_MS, Events, Home, Take,
+    DAY_MS, Events, Take,
     catalogue::{self, Table},
+    inspector::Inspector,
     pieces::Pieces,
     read::Volumes,
     write::Job,
 };
-use crate::Url;
+use crate::{Lane, Url, bucket::Bucket};
 
 const START_MS: u64 = 20_000 * DAY_MS;
 /// Wallet 1 is in most payments. The last two share a chain, and are opened late or never.
@@ -72,11 +73,16 @@ fn history(days: &[u64], dice: &mut StdRng) -> (Books, MemoryArchive, Vec<Transf
     (books, archive, ids)
 }
 
+fn open(folder: &Path) -> Inspector {
+    let url: Url = format!("file://{}", folder.display()).parse().unwrap();
+    url.create_folder().unwrap();
+    Inspector(Bucket::open(&url, Lane::Bulk).unwrap())
+}
+
 fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &Path) -> Volumes {
-    let home = Home { url: format!("file://{}", folder.display()), folder: "history".into() };
-    home.url.parse::<Url>().unwrap().create_folder().unwrap();
+    let url = format!("file://{}", folder.display());
     let (now_ms, mut steps) = (START_MS + 999 * DAY_MS, Vec::new());
-    let (bucket, url, scratch) = (home.open().unwrap(), home.url, folder.into());
+    let (bucket, scratch) = (open(folder).0.within("history"), folder.into());
     let job = Job {
         events: archive,
         scratch,
@@ -177,8 +183,9 @@ fn a_list_of_files_goes_on_past_a_lost_node_and_names_it() {
 fn a_check_names_a_file_that_has_any_other_bytes() {
     let (folder, dice) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(3));
     let (mut books, mut archive, _) = history(&[5_000], dice);
-    let Volumes { pieces, nodes } = shelve(&mut books, &mut archive, folder.path());
-    let check = || crate::block_on(pieces.check(&nodes[0])).map_err(|it| it.to_string());
+    let Volumes { nodes, .. } = shelve(&mut books, &mut archive, folder.path());
+    let check =
+        || crate::block_on(open(folder.path()).read(&nodes[0])).map_err(|it| it.to_string());
     for name in [Table::Events, Table::Entries, Table::Keys].map(|it| it.file(0)) {
         let path = folder.path().join(&nodes[0].folder).join(&name);
         let whole = std::fs::read(&path).unwrap();
