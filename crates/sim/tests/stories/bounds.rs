@@ -121,14 +121,14 @@ stories! {
         status bob:2                       => completed
     "
     a_narrowed_sweep_keeps_its_place_for_its_resend: "
-        fund alice 100
-        fund bob 20
-        slow disks of alice by 500ms
-        pay alice bob 80 instant           => tentative
-        sweep bob carol 500 safe           => refused, FundsPending
-        send bob carol 20 safe
+        set window 1
+        fund bob 21; fund carol 1; fund dave 1
+        slow disks of carol by 500ms
+        pay bob carol 1 fast               => debited
+        sweep bob carol 500 safe now       => refused, WindowFull
+        send bob dave 20 safe
         heal
-        sweep bob carol 500 safe as 1      => completed, paying 100
+        sweep bob carol 500 safe as 2 now  => completed, paying 20
     "
     a_decline_waits_for_an_acknowledged_payment_that_may_yet_find_room: "
         fund alice 100
