@@ -21,3 +21,13 @@
 **Tests.** Two in `http/chains.rs` among the cluster tests, and a story in `undecided_funding.rs`.
 
 **Cost.** A row that has been paid already is counted twice until its answer is back. So a payer that has exactly the money for its rows gets about half of them through in the first round, and 64 in each later one, for as long as a funding is undecided.
+
+Random funded rows among 20 wallets, on four shards with a round trip of 10 ms, and four cores of a busy machine. The fixed build was a debug build, so its figures are upper bounds. Every row completed.
+
+| batch | `fc1cbfc0`, release build | fixed | fixed gateway, leaders of `fc1cbfc0` |
+|---|---|---|---|
+| 10,000 rows, rich wallets, three runs | 0.17 to 0.24 s | 0.30 to 0.35 s | 14 to 18 s, in 4 or 5 sendings |
+| 10,000 rows of up to 10, wallets of 350 | 0.65 s | 1.22 s | 14 s, in 4 sendings |
+| 2,000 such rows, wallets of 50 | 0.64 s | 1.24 s | 3.0 s |
+
+The last column is also about what one trial at a time would have cost for good.

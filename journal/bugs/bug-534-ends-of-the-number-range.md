@@ -16,3 +16,4 @@
 **Tests.** `speculation/tests/rules/extremes.rs` has two properties: whatever a leader proposes applies, and a breach changes nothing. The first also fails if the leader leaves its proposed debits out of the new debt.
 
 **Cost.** One word in the leader's memory for each forced payment in flight.
+Under callgrind, deciding 100,000 plain payments took 761 instructions each against 759 before, and 1,465 against 1,488 at the instant tier. That includes the fix of [bug 537](bug-537-rejections-revealed-a-balance.md).
