@@ -11,7 +11,7 @@ import pytest
 from conftest import BINARY
 from released.cluster import LAST_RELEASE, PATIENCE_S, build, wait_until
 from released.fleet import SHARDS, SUBNET, Fleet, paying_over_http, repeating
-from released.record import read_events
+from released.record import ask
 from test_released import stored_bytes
 
 in_both_layouts = pytest.mark.parametrize(
@@ -53,14 +53,20 @@ def assert_whole(fleet):
 
 
 def has_new_rule(fleet, programs):
-    return records_openings(fleet) if programs[1] == BINARY else rounds_times(fleet)
+    return holds_name_runs(fleet) if programs[1] == BINARY else rounds_times(fleet)
 
 
-def records_openings(fleet):
-    """From version 19 on, an opening is an event, which the last release could not read."""
-    with fleet.connect() as http:
-        http.post("/v1/wallets", json={"id": time.time_ns() // 1000 * SHARDS}).raise_for_status()
-        return any(event["type"] == "opened" for _, event in read_events(http, 0, "start"))
+def holds_name_runs(fleet):
+    """From version 20 on, a run's hold has a field that the last release could not read."""
+    payer = time.time_ns() // 1000
+    with fleet.client() as ledger, fleet.connect() as http:
+        ledger.open_wallets(range(payer, payer + 3))
+        ledger.issue(key="funds", to=payer, amount=3)
+        rows = [{"from": payer, "to": payer + it, "amount": it} for it in (1, 2)]
+        ask(http, "POST", "/v1/runs", {"name": str(payer), "rows": rows}).raise_for_status()
+        events = http.get(f"/v1/wallets/{payer}/history").json()["events"]
+    [hold] = [event for event in events if event["type"] == "held"]
+    return "run" in hold
 
 
 def rounds_times(fleet):
@@ -85,6 +91,8 @@ def test_machines_go_forward_and_back_and_are_finalized_with_no_failed_request(
 ):
     with founded(tmp_path, programs, *layout) as (old, new, version):
         [folder_format], backup_format = old.formats(), back_up(old, "before")
+        store = [f"file://{tmp_path}/store", "--store-key=store.key"]
+        old.run("store", "attach", *store)
         with paying_over_http(old), repeating(lambda: new.bench(5)):
             with repeating(lambda: old.bench(7)):
                 new.restart("a")
@@ -109,6 +117,8 @@ def test_machines_go_forward_and_back_and_are_finalized_with_no_failed_request(
         with new.connect() as http:
             sample = f'tollgate_version_active{{shard="0",seat="0"}} {version}'
             assert sample in http.get("/metrics").text
+        new.run("store", "fetch", store[0], "fetched", store[1])
+        new.run("backup", "fetched", "--verify")
         assert_whole(new)
 
 

@@ -11,7 +11,7 @@ const SEGMENT: &str = "log-00000001";
 fn disk_of(cluster: &Cluster, filling: u8) -> MemoryDisk {
     let disk = MemoryDisk::default();
     disk.found(cluster, &SERVER).unwrap();
-    let speaks = Versions { oldest: FIRST_VERSION, newest: VERSION_18 };
+    let speaks = Versions { oldest: FIRST_VERSION, ..Versions::OURS };
     let (store, log) =
         disk.open_speaking(cluster, &SERVER, &MemoryDisk::default(), speaks).unwrap();
     let mut opened = Single::new((store.clone(), log), cluster, NODE).unwrap();

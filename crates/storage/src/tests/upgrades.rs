@@ -75,7 +75,7 @@ fn assert_survives_any_crash(make: fn() -> Machine, verdict: Disk) {
             for seed in 0..12 {
                 let later = Machine { disk: machine.disk.image(), ..Machine::default() };
                 later.disk.crash(seed);
-                assert!(later.has_format(15), "{steps}, {power_cut:?}, {seed}");
+                assert!(later.has_format(16), "{steps}, {power_cut:?}, {seed}");
             }
         }
         if has_finished {
@@ -148,13 +148,13 @@ fn a_folder_admits_the_programs_that_speak_its_version_whenever_raising_that_is_
     for (steps, seed) in (0..8).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
         let disk = MemoryDisk::default();
         disk.found(&cluster, &server).unwrap();
-        assert!(!admits(&disk, 17, 17) && admits(&disk, 17, 18) && admits(&disk, 18, 19));
-        let opened = open(&disk, 18, 19).unwrap();
+        assert!(!admits(&disk, 17, 18) && admits(&disk, 18, 19) && admits(&disk, 19, 20));
+        let opened = open(&disk, 19, 20).unwrap();
         disk.fail_after(steps);
-        let is_raised = opened.0.accept(19).is_ok();
+        let is_raised = opened.0.accept(20).is_ok();
         drop(opened);
         disk.crash(seed);
-        let [old, new] = [(17, 18), (18, 19)].map(|it| admits(&disk, it.0, it.1));
+        let [old, new] = [(18, 19), (19, 20)].map(|it| admits(&disk, it.0, it.1));
         assert!(new && !(old && is_raised) && (is_raised || steps < 7), "{steps}");
         assert!(old || steps > 0, "it was raised although nothing was written");
     }
