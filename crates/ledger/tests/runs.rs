@@ -147,6 +147,17 @@ fn the_last_of_many_runs_with_one_row_is_found_after_the_others_are_forgotten() 
     assert_eq!(shard.repeats(&last, 5), None);
 }
 
+/// The part of bug 527 that has no fix, since a replica of version 19 would drop a lasting ID.
+#[test]
+#[should_panic(expected = "the row is forgotten before its run")]
+fn a_row_of_version_19_is_found_after_the_horizon_has_jumped() {
+    let mut shard = Shard::at(VERSION_19);
+    shard.apply(Op::Forget(1), NOW);
+    shard.write(&dated(NOW), &page(5));
+    shard.apply(Op::Forget(NOW - HOUR), NOW);
+    assert!(shard.repeats(&dated(NOW + 1), 5).is_some(), "the row is forgotten before its run");
+}
+
 /// The index has this ID.
 #[test]
 fn a_lasting_row_keeps_its_id() {

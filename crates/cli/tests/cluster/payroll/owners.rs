@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tollgate_client::authorization;
-use tollgate_ledger::Amount;
+use tollgate_ledger::{Amount, Kind, RunId, RunRecord, RunRow, Transfer};
 
 use super::{File, finals};
 use crate::harness::{Dev, Ran};
@@ -89,4 +89,24 @@ async fn runs_of_several_owners_that_begin_together_are_all_paid() {
     };
     join_all((1..=8).map(pay)).await.iter().for_each(|it| _ = it.says(0, "paid now: 1 row"));
     assert_eq!((finals(&bureau.0, 1).await, bureau.held().await), (vec![1_000], 0));
+}
+
+/// The part of bug 530 that has no fix, since one payroll that was run under two owners leaves the same.
+#[tokio::test]
+#[should_panic(expected = "it counts as paid for both")]
+async fn a_row_that_version_19_has_recorded_for_two_owners_is_paid_for_each() {
+    let bureau = Bureau::new().await;
+    bureau.hold("jan.hold1", 10, 1).await;
+    let capture = "hold capture 90:jan.hold1 --to 900001 --amount 10 --key jan.to900001";
+    bureau.0.run(capture).await.says(0, "completed");
+    let (id, to) = ("90:jan.to900001".parse().unwrap(), "900001".parse().unwrap());
+    let payment = Transfer::new(id, Kind::Payment(to), Amount(10));
+    let first_key = payment.id.key.clone();
+    let rows = vec![RunRow { payment, first_key, attempt: 1, is_withdrawn: false }];
+    let page = RunRecord::Page { draft: 7, number: 0, rows };
+    let run = RunId { owner: "2".parse().ok(), name: "jan".parse().unwrap() };
+    let records = vec![page, RunRecord::Revision { number: 1, draft: 7, pages: 1 }];
+    bureau.0.client.recover_run(&run, records).await.unwrap();
+    bureau.pay("to,amount\n900001,10\n", "--owner 2 --again").await.says(0, "");
+    assert_eq!(finals(&bureau.0, 1).await, [20], "it counts as paid for both");
 }

@@ -452,3 +452,14 @@ async fn an_amendment_of_no_run_pays_nobody() {
     }
     assert_eq!((group.paid().await, group.held(12).await), (vec![10, 20, 0], 0));
 }
+
+/// The part of bug 353 that has no fix, since no index leads from a key to its payer.
+#[tokio::test]
+#[should_panic(expected = "both payers have paid")]
+async fn a_former_payer_is_found_however_busy_the_payee_has_been() {
+    let group = Group::new().await;
+    group.begin_unrecorded(("10:jan.hold1", 10), "jan.to900001").await;
+    group.pay(&"13,900001,1\n".repeat(10_000), "--key trade").await.says(0, "");
+    group.pay("11,900001,10\n", "--key jan").await;
+    assert_eq!(group.paid().await[0], 10_010, "both payers have paid");
+}
