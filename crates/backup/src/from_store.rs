@@ -11,7 +11,6 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Cut, PAGES, ShardId};
-use tollgate_storage::in_parallel;
 use tollgate_store::{Moment, Replayed, Source, block_on};
 use tollgate_wire::{Cluster, StoreStatus, durable};
 
@@ -19,6 +18,7 @@ use crate::{
     Backup, Manifest, ShardManifest,
     file::{Part, Writer, unwritable},
     flaw, folder,
+    turns::replay_each,
 };
 
 /// Which moment of a store a backup has. A restored cluster's file has it as text.
@@ -129,13 +129,13 @@ fn write(
     let absent =
         |it: &tollgate_consensus::Position| ShardManifest { term: it.term, ..Default::default() };
     let shards = Mutex::new(Vec::from_iter(moment.positions().iter().map(|it| (absent(it), None))));
-    in_parallel(&Vec::from_iter(wanted), |&shard| {
+    replay_each(&Vec::from_iter(wanted), |shard| {
         let scratch = Scratch::new(Part::Replay.path(dir, shard))?;
         let mut replayed = source.replay(moment, shard, u64::MAX, scratch.path())?;
         replayed.finish_doubling(shard, moment.shard_count())?;
         let (listed, cut) = block_on(write_shard(&replayed, dir))?;
         shards.lock().expect("nothing panics with it")[usize::from(shard)] = (listed, Some(cut));
-        anyhow::Ok(())
+        Ok(replayed.books.size_in_wallets())
     })?;
     let (shards, cuts): (Vec<_>, Vec<_>) =
         shards.into_inner().expect("nothing has panicked").into_iter().unzip();

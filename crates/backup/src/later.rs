@@ -5,13 +5,13 @@ use std::{collections::HashSet, path::Path, sync::Mutex};
 use anyhow::{Result, ensure};
 use tollgate_client::Forks;
 use tollgate_ledger::{Event, Fact, PartId, ShardId, Step, Transfer};
-use tollgate_storage::in_parallel;
 use tollgate_store::{Replayed, Source};
 
 use crate::{
     Scratch,
     file::Part,
     runs::{Rows, RunHolds, row_hash},
+    turns::replay_each,
 };
 
 /// A credit of the restored escrow is among so many events after the restore's moment, or else its payer tells of it.
@@ -84,7 +84,7 @@ fn read(
         let scratch = Scratch::new(Part::Replay.path(scratch, shard))?;
         anyhow::Ok((source.replay(&ends, shard, through(shard), scratch.path())?, scratch))
     };
-    in_parallel(&Vec::from_iter(0..ends.shard_count()), |&shard| {
+    replay_each(&Vec::from_iter(0..ends.shard_count()), |shard| {
         let (replayed, through, restored) =
             (replay(shard)?, through(shard), shard % restored_count);
         let (mut rows, mut escrow, forks) =
@@ -109,7 +109,7 @@ fn read(
         found.escrow.steps.extend(escrow.steps);
         found.recorded.extend(rows.recorded);
         found.paid.extend((shard < restored_count).then_some((shard, rows.paid)));
-        anyhow::Ok(())
+        Ok(replayed.0.books.size_in_wallets())
     })?;
     let Found { escrow, recorded, paid } = found.into_inner().expect("nothing has panicked");
     let mut unrecorded = Vec::new();

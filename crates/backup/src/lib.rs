@@ -30,6 +30,7 @@ mod runs;
 mod take;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::path::{Path, PathBuf};
 
