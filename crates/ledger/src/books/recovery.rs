@@ -36,6 +36,8 @@ impl Books {
     pub fn await_outcomes(&mut self) {
         let next = self.last_event() + 1;
         self.front.overrides.entry(Self::RECOVERING.into()).or_insert(next);
+        // The events that follow such a backup may be those of the cluster that took it.
+        self.front.overrides.remove(Self::LAST_RUN);
         let escrow = self.front.channels.iter_mut().flat_map(|it| &mut it.outbox);
         for sent in escrow.filter(|it| it.receipt.returned.is_none()) {
             sent.receipt.attempt = Some(Attempt::IN_DOUBT);

@@ -315,5 +315,10 @@ fn the_last_run_loses_no_old_outcome_that_is_recorded_and_names_what_it_guesses(
         for mode in [Mode::Ordinary, Mode::PastGaps] {
             assert!(!block_on(admit(&mut restored, &other, mode)).unwrap());
         }
+        let mut again = Restored::new(&restored.shards, seed);
+        assert!(
+            block_on(admit(&mut again, &other, Mode::Ordinary)).unwrap(),
+            "its backup is bound too"
+        );
     });
 }
