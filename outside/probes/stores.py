@@ -270,8 +270,10 @@ def lose_every_disk(archive: Archive) -> None:
     found["earlier"] = {"at_ms": moment_ms} | archive.fetch(f"--at={moment_ms}")
     it.cluster.restore(archive.store.url, archive.key)
     it.heal()
-    # It refuses a payment of the last seconds whose end is lost. The rules say which may be missing.
-    assert (done := it.cluster.operate("recover", archive.store.url, archive.key)).returncode in (0, 3), done
+    # It may leave out payments of the last seconds. The rules say which may be missing.
+    if (done := it.cluster.operate("recover", archive.store.url, archive.key)).returncode == 3:
+        done = it.cluster.operate("recover", archive.store.url, archive.key, "--past-gaps")
+    assert done.returncode in (0, 3), done
     it.cluster.end_recovery()
     RESTORED_RULES.judge(archive.record() | found, it.cluster.folder)
 
