@@ -1,5 +1,7 @@
 # Recovery takes outcomes, and not requests
 
+The order in which outcomes are applied has since been [replaced](recovery-prefix.md).
+
 **The problem.** A restored cluster got back what its backup lacked by having the requests sent again. It decided each anew, against other state. Testers (models) showed three wrong answers: [bug 433](bugs/bug-433-restore-refunds-completed-escrow.md) refunded a completed payment, and in bug 472 a leg that had come back was paid, and a rejected key was free to pay. Each earlier patch had added a guess: the backup amended its books by what the cluster said for 10 s, and the operator set `return_legs`.
 
 **The design.** `tollgate recover` reads the lost cluster's events, puts them together into whole outcomes, and sends each to the shard that owns it.
