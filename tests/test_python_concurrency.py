@@ -14,7 +14,7 @@ import pytest
 from conftest import PATIENCE_S
 from python_stubs import ORDER, outcome, reply, run_forked, stub_gateway
 
-from tollgate import AsyncClient, Client, Payment, TollgateError, _combiner
+from tollgate import AsyncClient, Client, Payment, TollgateError, _combiner, _sender
 
 
 @pytest.fixture
@@ -118,12 +118,14 @@ def test_combined_calls_get_their_own_answer_or_error(dev, combining, monkeypatc
     monkeypatch.setattr(_combiner, "_STALL_S", stall_s)
     ledger, alice, bob, runners = dev.client(), dev.wallet(0, 1_000), dev.wallet(1), set()
 
-    def note_runner():
+    def note_runner(*args, read=_sender._read):
         runners.add(threading.current_thread().name)
-        yield from ()
+        return read(*args)
+
+    monkeypatch.setattr(_sender, "_read", note_runner)
 
     def call(number):
-        order = {"key": f"k{number}", "payer": alice, "payee": bob, "after": note_runner()}
+        order = {"key": f"k{number}", "payer": alice, "payee": bob}
         assert ledger.transfer(**order, amount=1).id == f"{alice}:k{number}"
         with pytest.raises(TollgateError, match="conflict") as refused:
             ledger.transfer(**order, amount=2)
