@@ -1,6 +1,7 @@
 """Many calls at once, from tasks and from threads."""
 
 import asyncio
+import contextvars
 import gc
 import pickle
 import random
@@ -10,11 +11,21 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from math import inf
 
+import httpx
 import pytest
 from conftest import PATIENCE_S
 from python_stubs import ORDER, outcome, reply, run_forked, stub_gateway
 
-from tollgate import AsyncClient, Client, Payment, TollgateError, _combiner, _sender
+from tollgate import (
+    AsyncClient,
+    Client,
+    Payment,
+    TollgateError,
+    _combiner,
+    _direct,
+    _sender,
+    _threads,
+)
 
 
 @pytest.fixture
@@ -138,6 +149,59 @@ def test_combined_calls_get_their_own_answer_or_error(dev, combining, monkeypatc
     call_all(range(300))
     run_forked(lambda: call_all(range(300, 400)))
     assert ledger.wallet(bob).final == 400 and "tollgate-combiner" in runners
+
+
+def in_thread(work):
+    """What `work` gives on a thread that cannot keep a failed test from ending."""
+    return _threads.start_thread(work).result(timeout=20)
+
+
+def test_a_combined_call_reads_its_arguments_on_its_callers_thread(dev, combining):
+    ledger, alice, bob, own = dev.client(), dev.wallet(0, 100), dev.wallet(1), threading.local()
+
+    def order():
+        own.share = 7
+        legs = ((bob, getattr(own, "share", 1)) for _ in range(2))
+        return ledger.transfer(key="legs", payer=alice, legs=legs).amount
+
+    def sweep():
+        rest = {"key": "rest", "payee": bob}
+        return ledger.group(
+            Payment(payer=it, amount=ledger.wallet(it).final, **rest) for it in [alice]
+        )
+
+    assert in_thread(order) == 14
+    assert [it.amount for it in in_thread(sweep)] == [86]
+
+
+def test_a_combined_call_gives_its_callers_context_to_a_transport(combining):
+    tenant, seen = contextvars.ContextVar("tenant", default=None), []
+
+    def answer(request):
+        seen.append(tenant.get())
+        return httpx.Response(200, json={"healthy": True})
+
+    def ask():
+        tenant.set("shop")
+        Client("http://127.0.0.1:1", transport=httpx.MockTransport(answer)).status()
+
+    in_thread(ask)
+    assert seen == ["shop"]
+
+
+def test_a_call_by_the_combiner_itself_does_not_wait_for_it(gateway, combining, monkeypatch):
+    """A finalizer may make one, since it runs on whichever thread collects the garbage."""
+    ledger, inner, encode = Client(gateway.url), [], _direct.DirectRoute._encode
+    pay(ledger, "connect")
+
+    def interrupted(*args):
+        monkeypatch.setattr(_direct.DirectRoute, "_encode", encode)
+        inner.append((threading.current_thread().name, pay(ledger, "inner").key))
+        return encode(*args)
+
+    monkeypatch.setattr(_direct.DirectRoute, "_encode", interrupted)
+    assert in_thread(lambda: pay(ledger, "outer").key) == "outer"
+    assert inner == [("tollgate-combiner", "inner")]
 
 
 def test_a_slow_combined_call_holds_up_no_other_and_ends_at_its_deadline(gateway, combining):

@@ -6,6 +6,9 @@ calls in quick succession, one thread sends and receives for all, and each calle
 
 Every call keeps its own request and connection. The combiner never waits for one of them alone: a
 call that is slow, or has to connect or pause, goes back to its caller's thread and goes on there.
+
+A call begins on its caller's thread, and stays there until its first request is encoded. So it must
+have read its arguments by then: a generator is the caller's code, and may use that thread's state.
 """
 
 from __future__ import annotations
@@ -17,7 +20,7 @@ from collections import deque
 from collections.abc import Coroutine
 from math import inf
 from time import monotonic
-from typing import Any
+from typing import Any, cast
 
 from ._waiting import T, finish
 
@@ -31,6 +34,7 @@ _SLOW_S = 0.02
 _IDLE_S = 1.0
 # How long the callers have to wake each other, before the combiner wakes the rest itself.
 _WAKING_S = 0.005
+_THREAD_NAME = "tollgate-combiner"
 
 _Call = Coroutine[Any, Any, Any]
 
@@ -65,12 +69,14 @@ class Combiner:
         try:
             self._under_way.add(call)
             is_busy = len(self._under_way) >= _CALLS_MIN and now - self._starts[0] <= _RECENT_S
-            # Only the main thread can be interrupted, and its call must then end at once.
-            if is_busy and threading.current_thread() is not threading.main_thread():
+            if is_busy and _may_wait_for_combiner():
+                try:
+                    call.send(None)
+                except StopIteration as stop:
+                    return cast(T, stop.value)
                 ending = self._combine(_Job(call, now))
                 if isinstance(ending, StopIteration):
-                    result: T = ending.value
-                    return result
+                    return cast(T, ending.value)
                 if ending:
                     raise ending
             return finish(call)
@@ -110,7 +116,7 @@ class _Worker:
         self._poll = select.poll()
         self._alarm, self._alarm_sender = socket.socketpair()
         self._poll.register(self._alarm, select.POLLIN)
-        threading.Thread(target=self._run, name="tollgate-combiner", daemon=True).start()
+        threading.Thread(target=self._run, name=_THREAD_NAME, daemon=True).start()
 
     def wake(self) -> None:
         if self._is_polling:
@@ -194,6 +200,15 @@ class _Worker:
         all_awake.acquire(timeout=_WAKING_S)
         while self.wake_next_caller():
             pass
+
+
+def _may_wait_for_combiner() -> bool:
+    """Only the main thread can be interrupted, and its call must then end at once.
+
+    The combiner itself makes a call if a garbage collection runs a finalizer that does.
+    """
+    thread = threading.current_thread()
+    return thread is not threading.main_thread() and thread.name != _THREAD_NAME
 
 
 def _held_lock() -> threading.Lock:

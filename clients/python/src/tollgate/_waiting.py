@@ -82,7 +82,8 @@ class BlockingWaiter:
         return self._pid != os.getpid()
 
     async def enter(self, end: float) -> None:
-        """The caller's threads are the only limit."""
+        """The caller's threads are the only limit. From here on `_combiner` may run the call."""
+        await _give_way()
 
     def leave(self) -> None:
         pass
@@ -105,6 +106,8 @@ class BlockingWaiter:
                 pass
 
     async def in_thread(self, work: Callable[[], T], end: float) -> T:
+        # The work may be the caller's own transport, which must get the caller's context.
+        await _give_way()
         result = start_thread(work)
         await _block(partial(_await_future, result), end)
         return result.result()
@@ -124,6 +127,12 @@ def finish(call: Coroutine[Any, Any, T]) -> T:
     except StopIteration as stop:
         result: T = stop.value
         return result
+
+
+@types.coroutine
+def _give_way() -> Generator[None, object, None]:
+    """Lets the call change threads. If the combiner has it, it goes back to its caller."""
+    yield
 
 
 @types.coroutine
