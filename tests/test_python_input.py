@@ -40,3 +40,16 @@ def test_a_batch_that_cannot_be_encoded_pays_no_row():
     ):
         Client(gateway.url).batch([*rows, Payment(key="k", payer=1, payee=2, amount=Decimal(1))])
     assert not gateway.requests
+
+
+@both_clients
+def test_an_empty_setting_is_not_taken_from_the_environment(connect, monkeypatch):
+    with stub_gateway(lambda _: reply({"healthy": True})) as gateway:
+        for name, value in {"URL": gateway.url, "TOKEN": "root", "CA": "missing.pem"}.items():
+            monkeypatch.setenv(f"TOLLGATE_{name}", value)
+        for nothing in ([], ""):
+            with pytest.raises(ValueError, match="URL"):
+                connect(nothing, ca="")
+        connect(None, token="", ca="").status()
+        connect(None, ca="").status()
+    assert [it.headers.get("authorization") for it in gateway.requests] == [None, "Bearer root"]

@@ -92,9 +92,11 @@ class Client(_Base[httpx.BaseTransport]):
 
     Threads may share it, a forked process may go on using it, and it can be pickled.
 
-    `url`, `token` and `ca` default to TOLLGATE_URL, TOLLGATE_TOKEN and TOLLGATE_CA. A call ends
-    once `deadline_s` has passed since it began, or since it last made progress if it has many
-    requests to make. With a deadline of 0 it makes a single try, of at most 15 s.
+    If `url`, `token` or `ca` is None, it comes from TOLLGATE_URL, TOLLGATE_TOKEN or TOLLGATE_CA.
+    An empty `token` or `ca` means none.
+
+    A call ends once `deadline_s` has passed since it began, or since it last made progress if it
+    has many requests to make. With a deadline of 0 it makes a single try, of at most 15 s.
     """
 
     _waiter_type = BlockingWaiter

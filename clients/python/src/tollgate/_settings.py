@@ -22,16 +22,19 @@ class Settings:
         deadline_s: float,
         transport: Transport | None,
     ):
-        url = url or os.environ.get("TOLLGATE_URL") or "http://127.0.0.1:7400"
+        if url is None:
+            url = os.environ.get("TOLLGATE_URL") or "http://127.0.0.1:7400"
         self.urls = [_read_url(each) for each in ([url] if isinstance(url, str) else url)]
-        token = _read_token(token or os.environ.get("TOLLGATE_TOKEN", ""))
+        if not self.urls:
+            raise ValueError("the list of gateways' URLs is empty")
+        token = _read_token(os.environ.get("TOLLGATE_TOKEN", "") if token is None else token)
         self.headers = {"authorization": f"Bearer {token}"} if token else {}
         if not deadline_s >= 0:
             raise ValueError("deadline_s must be 0 or more")
         # No timer takes infinity.
         self.deadline_s = min(deadline_s, TIMEOUT_MAX / 2)
         self.transport = transport
-        ca = ca or os.environ.get("TOLLGATE_CA")
+        ca = os.environ.get("TOLLGATE_CA") if ca is None else ca
         # A certificate is ASCII. Whatever else the file has is a BOM or a comment.
         self._ca_text = Path(ca).read_text("ascii", "ignore") + "\n" if ca else None
         try:
