@@ -13,6 +13,8 @@ use crate::{Member, Reach, Request};
 pub struct Needs<'a> {
     /// The scope that its token must have, if it takes a token.
     pub scope: Option<Scope>,
+    /// Another that it must have as well, for a group of which only some members are forced.
+    pub second_scope: Option<Scope>,
     /// Every wallet that it touches, which a token that is tied to wallets must cover.
     pub reach: Reach<'a>,
     /// Who serves it, and what it waits for first.
@@ -195,6 +197,7 @@ impl<'a> Needs<'a> {
     fn new(scope: Option<Scope>, reach: Reach<'a>, gate: Gate<'a>) -> Self {
         Self {
             scope,
+            second_scope: None,
             reach,
             gate,
             version: 0,
@@ -211,14 +214,18 @@ impl<'a> Needs<'a> {
         Self::to_make(transfer, Gate::Lease(Budget::Payment(transfer, after))).traffic()
     }
 
-    /// A group's token must be allowed every payer.
+    /// A group's token must be allowed every member, as if that were sent alone. Members are payments and holds.
     #[inline(never)]
     fn to_group(members: &'a [Member]) -> Self {
         let payers = members.iter().map(|it| it.transfer.id.wallet);
         let (reach, gate) = (Reach::Change(payers.collect()), Gate::Lease(Budget::Group(members)));
-        let is_forced = members.iter().any(|it| it.transfer.is_forced());
-        let scope = if is_forced { Scope::Force } else { Scope::Transfer };
-        Self { work: Some(members.len().max(1)), ..Self::new(Some(scope), reach, gate).traffic() }
+        let forced = members.iter().filter(|it| it.transfer.is_forced()).count();
+        let scope = if forced > 0 { Scope::Force } else { Scope::Transfer };
+        Self {
+            second_scope: (1..members.len()).contains(&forced).then_some(Scope::Transfer),
+            work: Some(members.len().max(1)),
+            ..Self::new(Some(scope), reach, gate).traffic()
+        }
     }
 
     /// Each kind of transfer names its scope, and all the wallets that it takes money from or issues to.

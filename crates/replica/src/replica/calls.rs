@@ -97,7 +97,7 @@ impl<A: Archive> Replica<A> {
         rest: &mut Calls,
     ) -> Result<Option<Reply>, Refusal> {
         let has_lease = || self.leader.as_ref().is_some_and(|leader| leader.has_lease(now));
-        let Needs { scope, gate, version, .. } = request.needs();
+        let Needs { scope, second_scope, gate, version, .. } = request.needs();
         let has_tokens = self.access.has_tokens();
         let (for_any_replica, needs_read_index) = match gate {
             Gate::AnyReplica => (true, false),
@@ -117,7 +117,8 @@ impl<A: Archive> Replica<A> {
         };
         let is_in_doubt = scope.is_some()
             && self.access.may_have_expired(self.books(), caller.session, self.token_doubt_ms());
-        let token = self.access.check(self.books(), caller.session, scope);
+        let check = |scope| self.access.check(self.books(), caller.session, scope);
+        let token = check(scope).and_then(|token| check(second_scope).map(|_| token));
         // A leader will soon know, whereas the caller must pass any other replica by.
         let doubt = if self.is_leader() { Refusal::Overloaded } else { Refusal::Undecided };
         let token = token.and_then(|it| if is_in_doubt { Err(doubt) } else { Ok(it) });
