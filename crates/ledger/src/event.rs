@@ -10,7 +10,7 @@
 
 use crate::{
     Asset, Cap, Mark, Nonce, Reason, Release, Tally, Term, TermStart, TokenId, Transfer,
-    TransferId, WalletId,
+    TransferId, VERSION_20, Version, WalletId,
 };
 
 /// Set in a link to an earlier event if that link is part of a shared chain.
@@ -100,7 +100,7 @@ pub enum Step {
 impl Fact {
     /// Whether it names the token of the request that caused it. The shards take most other steps by themselves.
     #[inline]
-    pub(crate) fn is_requested(&self) -> bool {
+    pub(crate) fn is_requested(&self, version: impl FnOnce() -> Version) -> bool {
         match self {
             Self::Transfer { step, .. } => match step {
                 Step::Completed
@@ -112,7 +112,8 @@ impl Fact {
                 Step::Credited | Step::Settled | Step::Refunded(_) | Step::Reverted(..) => false,
             },
             Self::Freeze(..) | Self::Bounded(..) | Self::Run(_) => true,
-            Self::Term(..) | Self::Kept(..) | Self::Opened(..) | Self::Closed(_) => false,
+            Self::Opened(..) | Self::Closed(_) => version() >= VERSION_20,
+            Self::Term(..) | Self::Kept(..) => false,
         }
     }
 }

@@ -68,6 +68,7 @@ impl Admin {
     ) -> Result<(), Refusal> {
         let permit = commons.budgets.admit(caller, Class::Wallets, ids.len() * OPENING_BYTES)?;
         check_assets(cx.books, &commons.speculation, &ids, asset)?;
+        commons.act_for(cx.now, caller);
         let created =
             commons.speculate(cx.now, |it, _| it.open(cx.books, ids.clone(), asset, wallets_max));
         let created = created.ok_or(Refusal::WalletLimit(wallets_max))?;

@@ -216,6 +216,23 @@ fn the_steps_of_a_last_recovery_keep_their_bytes() {
 }
 
 #[test]
+fn openings_and_closings_name_their_token_from_version_20() {
+    use tollgate_ledger::{Op, Stage, TokenId, VERSION_19, VERSION_20};
+    let (wallet, token) = ("3".parse().unwrap(), TokenId::of(&[7; 32]));
+    let by = [&[5, 5][..], &postcard::to_stdvec(&token).unwrap()].concat();
+    for (version, head) in [(VERSION_19, &[5][..]), (VERSION_20, &by)] {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        let upgrade = Op::Upgrade(Stage::at(version));
+        for op in [upgrade, Op::By(token), Op::Open(vec![wallet]), Op::Close(wallet)] {
+            books.apply(&op, 5, &mut archive).unwrap();
+        }
+        let bytes = archive.read(1, 9).into_iter().map(|it| postcard::to_stdvec(&it).unwrap());
+        let expected = [&[8, 1, 3, 0][..], &[9, 3]].map(|fact| [head, fact].concat());
+        assert_eq!(Vec::from_iter(bytes), expected);
+    }
+}
+
+#[test]
 fn a_doubt_keeps_its_bytes() {
     let ops = vec![tollgate_ledger::Op::Doubt, tollgate_ledger::Op::EndDoubt(true)];
     assert!(Batch { at_ms: 5, ops }.encode().ends_with(&[35, 36, 1]));

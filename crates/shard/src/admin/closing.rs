@@ -53,6 +53,7 @@ impl Admin {
         }
         self.check_close_version(cx.books, id, version)?;
         self.admit_change(cx.now, permit.caller.session, Subject::Wallet(id), Request::Close(id))?;
+        commons.act_for(cx.now, permit.caller);
         if !commons.speculate(cx.now, |it, peers| it.close(cx.books, peers, id)) {
             return Err(Refusal::NotEmpty);
         }
