@@ -267,23 +267,7 @@ impl Common {
         follow: bool,
     ) -> Result<Exit> {
         let id = transfer.id.clone();
-        let failed = |error: Error| {
-            let is_denied = matches!(
-                error.refusal(),
-                Some(Refusal::Unauthenticated | Refusal::Forbidden(_) | Refusal::OutOfRange(_))
-            );
-            let verdict = match error.effect {
-                Effect::None if is_denied => {
-                    return anyhow::Error::new(error).context(NoVerdict(id.clone()));
-                }
-                Effect::None => format!("{id} was not made"),
-                Effect::Unknown if tier == Tier::Instant && !downgrade => {
-                    format!("{id} may have been made (repeat with the same --key, or add --cancel)")
-                }
-                Effect::Unknown => format!("{id} may have been made (repeat with the same --key)"),
-            };
-            anyhow::Error::new(error).context(verdict)
-        };
+        let failed = |error| explain(error, &id, tier == Tier::Instant && !downgrade);
         let client = self.remote.connect().await?;
         let handling = Handling { downgrade, wait_for_funds: !no_wait_for_funds };
         let submit = || async {
@@ -306,6 +290,26 @@ impl Common {
         }
         Ok(self.format.outcome(&handle.settled().await.map_err(failed)?))
     }
+}
+
+/// Adds what an error means for the transfer, which an earlier command may have sent too.
+fn explain(error: Error, id: &TransferId, may_be_capped: bool) -> anyhow::Error {
+    use Refusal::{Capped, Forbidden, FundsPending, Invalid, OutOfRange, Unauthenticated};
+    let verdict = match (error.effect, error.refusal()) {
+        (Effect::None, Some(Unauthenticated | Forbidden(_) | OutOfRange(_))) => {
+            return anyhow::Error::new(error).context(NoVerdict(id.clone()));
+        }
+        (Effect::None, Some(Invalid(_) | Capped(_) | FundsPending(_))) => {
+            format!("{id} was not made")
+        }
+        // Other refusals, such as that of an overloaded server, may come before any look for the ID.
+        (Effect::None, _) => NoVerdict(id.clone()).to_string(),
+        (Effect::Unknown, _) if may_be_capped => {
+            format!("{id} may have been made (repeat with the same --key, or add --cancel)")
+        }
+        (Effect::Unknown, _) => format!("{id} may have been made (repeat with the same --key)"),
+    };
+    anyhow::Error::new(error).context(verdict)
 }
 
 pub fn is_conflict(error: &Error) -> bool {
@@ -346,5 +350,17 @@ pub async fn retry_while_funds_pending<T, F: Future<Output = Result<T, Error>>>(
             note(format_args!("its money may still arrive; trying again for up to {seconds} s"));
         }
         tokio::time::sleep(pause).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overloaded_server_has_not_ruled_out_an_earlier_sending() {
+        let kind = tollgate_client::ErrorKind::Refused(Refusal::Overloaded);
+        let error = explain(Error { kind, effect: Effect::None }, &"7:k".parse().unwrap(), false);
+        assert!(error.to_string().ends_with("does not tell whether 7:k has been made"), "{error}");
     }
 }
