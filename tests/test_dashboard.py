@@ -497,3 +497,138 @@ def test_an_event_source_outlasts_an_outage(page):
         expect(page).to_have_title("error in state 0")
         dev.fault("heal", 0)
         expect(page).to_have_title("following")
+
+
+def lose_next_answer(page):
+    page.route("**/v1/transfers", lambda route: (route.fetch(), route.abort()), times=1)
+
+
+@pytest.fixture
+def tabs(page):
+    """Opens tabs that share their storage."""
+    return page.context.browser.new_context(ignore_https_errors=True).new_page
+
+
+def test_another_tabs_payment_does_not_make_a_tab_forget_its_own(dev, tabs):
+    alice, bob, first, second = dev.wallet(0, 100), dev.wallet(1), tabs(), tabs()
+    first.goto(dev.url), second.goto(dev.url)
+    expect(second.locator("#dev")).to_be_visible()
+    lose_next_answer(first)
+    pay(first, alice, bob, 10, "safe")
+    expect(first.locator("#dev-result")).to_have_text("the gateway does not answer")
+    pay(second, alice, bob, 1, "safe")
+    expect(second.locator("#dev-result")).to_contain_text("Answered completed")
+    # A new tab takes the payment up, in case the first was closed. It must not take it away.
+    third = tabs()
+    third.goto(dev.url)
+    pay(third, alice, bob, 2, "safe")
+    expect(third.locator("#dev-result")).to_contain_text("key")
+    first.reload()
+    pay(first, alice, bob, 10, "safe")
+    expect(first.locator("#dev-result")).to_contain_text("Answered completed")
+    assert dev.client().wallet(bob).final == 11
+
+
+def test_a_refused_payment_is_forgotten_unless_an_earlier_sending_is_in_doubt(dev, page):
+    alice, bob, result = dev.wallet(0, 100), dev.wallet(1), page.locator("#dev-result")
+
+    def pay_and_be_refused():
+        problem = {"code": "overloaded", "detail": "too busy", "effect": "none"}
+        page.route("**/v1/transfers", lambda it: it.fulfill(status=429, json=problem), times=1)
+        pay(page, alice, bob, 10, "safe")
+        expect(result).to_have_text("too busy")
+        page.reload()
+        expect(page.locator("#dev")).to_be_visible()
+
+    page.goto(dev.url)
+    pay_and_be_refused()
+    assert result.inner_text() == ""
+    lose_next_answer(page)
+    pay(page, alice, bob, 10, "safe")
+    expect(result).to_have_text("the gateway does not answer")
+    pay_and_be_refused()
+    expect(result).to_contain_text("not known")
+
+
+def test_an_unanswered_payment_is_not_offered_to_another_cluster_or_user(dev, page):
+    result = page.locator("#dev-result")
+    page.add_init_script("sessionStorage.setItem('token', 'any')")
+    page.goto(dev.url)
+    lose_next_answer(page)
+    pay(page, dev.wallet(0, 100), dev.wallet(1), 10, "safe")
+    expect(result).to_have_text("the gateway does not answer")
+    alter(page, "status", lambda it: it | {"id": "another"})
+    expect(page.locator("#summary")).to_contain_text("another")
+    assert result.inner_text() == ""
+    alter(page, "status", lambda it: it)
+    expect(result).to_contain_text("not known")
+    with page.expect_navigation():
+        page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#dev")).to_be_visible()
+    assert result.inner_text() == ""
+
+
+def test_a_search_by_reference_shows_a_later_payment(dev, page):
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    page.goto(f"{dev.url}/#{bob} INV-9")
+    expect(page.locator("#found")).to_contain_text("Its history has none")
+    dev.client().transfer(key="late", payer=alice, payee=bob, amount=7, reference="INV-9")
+    expect(page.locator("#found")).to_contain_text(":late")
+
+
+def test_a_payment_that_is_never_answered_ends(dev, page):
+    page.add_init_script(
+        "const timeout = AbortSignal.timeout.bind(AbortSignal);"
+        "AbortSignal.timeout = (ms) => timeout(window.isHasty ? 100 : ms)"
+    )
+    page.route("**/v1/transfers", lambda _: None)
+    page.goto(dev.url)
+    expect(page.locator("#dev")).to_be_visible()
+    page.evaluate("window.isHasty = true")
+    pay(page, 1, 2, 10, "safe")
+    expect(page.locator("#dev-result")).to_have_text("the gateway does not answer")
+
+
+def test_large_amounts_stay_on_one_line_and_a_reference_squeezes_no_hold(dev, page):
+    alice, ledger = dev.wallet(0, 2**53), dev.client()
+    ledger.authorize(key="cart-17", payer=alice, amount=2**52, reference="W" * 128)
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(f"{dev.url}/#{alice}")
+    hold = page.locator("#found tr", has_text="until")
+    parts = [hold.get_by_role("link"), hold.get_by_text(f"{2**52:,}")]
+    parts += [page.get_by_text(f"+{2**53:,}"), page.get_by_text(f"= {2**53:,}").first]
+    count_lines = """element => {
+        const range = new Range();
+        range.selectNodeContents(element);
+        return range.getClientRects().length;
+    }"""
+    assert [part.evaluate(count_lines) for part in parts] == [1] * 4
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+
+
+def test_a_token_that_cannot_be_checked_can_be_replaced(dev, page):
+    outage = {"code": "unavailable", "detail": "no leader answers"}
+    page.add_init_script("sessionStorage.setItem('token', 'mistyped')")
+    page.route("**/v1/status", lambda route: route.fulfill(status=503, json=outage))
+    page.goto(dev.url)
+    expect(page.locator("#advice")).to_contain_text("Your token")
+    expect(page.get_by_label("API token")).to_be_visible()
+
+
+def test_bad_input_is_explained_and_not_sent(dev, page):
+    sent = []
+    page.on("request", lambda request: sent.append(request.method))
+    page.goto(f"{dev.url}/#seven")
+    expect(page.locator("#found .bad")).to_contain_text("“seven” is not a wallet (7)")
+    pay(page, 1, 2, "2.50", "safe")
+    expect(page.locator("#pay input:invalid")).to_have_value("2.50")
+    assert "POST" not in sent
+
+
+def test_a_splits_steps_are_shown_leg_by_leg(dev, page):
+    alice, legs = dev.wallet(0, 100), [(dev.wallet(shard), 1) for shard in (1, 0, 2)]
+    order = dev.client().transfer(key="k", payer=alice, legs=legs)
+    page.goto(f"{dev.url}/#{order.id}")
+    across = ["debited", "credited", "completed"]
+    steps = page.locator("#found tr", has_text="shard").locator(".pill")
+    expect(steps).to_have_text([*across, "completed", *across])

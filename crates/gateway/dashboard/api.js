@@ -17,24 +17,27 @@ export function newKey() {
 
 async function request(path, options) {
   const token = sessionStorage.getItem("token");
-  if (/[^!-~]/.test(token ?? "")) throw refusal({ code: "unauthenticated", detail: "it has a character that no token has" });
+  if (/[^!-~]/.test(token ?? "")) throw refusal({ code: "unauthenticated", detail: "it has a character that no token has", effect: "none" });
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const response = await fetch(`v1/${path}`, { headers, ...options }).catch(silence);
   if (response.ok) return response;
   throw refusal({ detail: `a proxy answered HTTP ${response.status}`, ...(await response.json().catch(() => null)) });
 }
 
-const refusal = ({ code, detail }) => Object.assign(new Error(detail), { code });
+const refusal = ({ code, detail, effect }) => Object.assign(new Error(detail), { code, effect });
 
 function silence(cause) {
   throw new Error("the gateway does not answer", { cause });
 }
 
-export const get = async (path, options) =>
-  (await request(path, { signal: AbortSignal.timeout(PATIENCE_MS), ...options })).json().catch(silence);
+/** The options that give a request a time limit. */
+export const patiently = () => ({ signal: AbortSignal.timeout(PATIENCE_MS) });
 
-export const post = async (path, body) =>
-  (await request(path, { method: "POST", body: JSON.stringify(body) })).json().catch(silence);
+export const get = async (path, options) =>
+  (await request(path, { ...patiently(), ...options })).json().catch(silence);
+
+export const post = async (path, body, options) =>
+  (await request(path, { method: "POST", body: JSON.stringify(body), ...options })).json().catch(silence);
 
 /** The data of each event, until `signal` aborts. EventSource cannot send a token. */
 export async function* events(query, signal) {

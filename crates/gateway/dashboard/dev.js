@@ -1,27 +1,21 @@
 // On a dev cluster: sending payments and making trouble.
 
-import { get, newKey, post, sleep } from "./api.js";
+import { get, newKey, patiently, post, sleep } from "./api.js";
 import { byId } from "./dom.js";
 import { tickets } from "./lookup.js";
+import { findUnanswered, whileUnanswered } from "./unanswered.js";
 
 /** How long a leader that is cut off stays in office: time enough to pay through it by hand. */
 const HOLD_MS = 4000;
 const DOUBLE_CLICK_MS = 1000;
-const UNANSWERED = "unanswered payment";
 const STAGE_WALLETS = 1_000_000_000;
 
-export function startDev() {
+export function startDev(cluster) {
   const { key } = byId("pay").elements;
   key.value = newKey();
-  recallUnanswered();
+  recall(findUnanswered(cluster));
   onSubmit(byId("pay"), async (fields) => {
-    // Until an answer comes the key stays, even through a reload, so that paying again cannot pay twice.
-    localStorage.setItem(UNANSWERED, JSON.stringify(fields));
-    const { id, status, tier, downgraded } = await pay(fields).catch((error) => {
-      if (error.code === "conflict") localStorage.removeItem(UNANSWERED);
-      throw error;
-    });
-    localStorage.removeItem(UNANSWERED);
+    const { id, status, tier, downgraded } = await whileUnanswered(cluster, fields, () => pay(fields));
     key.value = newKey();
     location.hash = id;
     return `Answered ${status} at the ${tier} tier${downgraded ? `, downgraded by the ${downgraded} cap` : ""}.`;
@@ -30,11 +24,10 @@ export function startDev() {
   byId("stage").onclick = ({ target }) => run(target, stageCascade);
 }
 
-function recallUnanswered() {
-  const fields = JSON.parse(localStorage.getItem(UNANSWERED));
+function recall(fields) {
   if (!fields) return;
   for (const [name, value] of Object.entries(fields)) byId("pay").elements[name].value = value;
-  byId("dev-result").textContent = "This payment's outcome is not known. Press Pay to learn it: the same key never pays twice.";
+  byId("dev-result").textContent = "This payment's outcome is not known. Press Pay to make it if it was not made: the same key never pays twice.";
 }
 
 function onSubmit(form, act) {
@@ -56,7 +49,7 @@ async function run(button, act) {
 }
 
 async function pay(fields) {
-  const outcome = await post("transfers", fields);
+  const outcome = await post("transfers", fields, patiently());
   if (outcome.ticket) tickets.set(outcome.id, outcome.ticket);
   return outcome;
 }

@@ -9,6 +9,8 @@ const PAGE_EVENTS = 1000;
 const SEARCH_GROWTH = 10;
 /** What has ended is read less often. It can still be refunded. */
 const SETTLED_PERIOD_MS = 5000;
+/** A search can read a whole history, so it rests for this many times as long as it took. */
+const SEARCH_REST = 20;
 const SLOW_MS = 2000;
 
 /** Tickets of the payments sent from this page, without which a lost one is only "not found". */
@@ -16,7 +18,7 @@ export const tickets = new Map();
 let settled = null;
 /** How many pages of each wallet's history are searched for a transfer's steps. */
 let pagesSearched = 1;
-const noteSettled = (name) => (settled = { name, until: performance.now() + SETTLED_PERIOD_MS });
+const noteSettled = (name, forMs = SETTLED_PERIOD_MS) => (settled = { name, until: performance.now() + forMs });
 /** Readings are numbered, so that a slow one does not replace a later one. */
 let [readings, drawn] = [0, 0];
 
@@ -73,6 +75,7 @@ const dependencies = (ids) => ids.length > 0 && [
 const reference = (transfer) => transfer.reference && h("bdi.reference", transfer.reference);
 
 async function wallet(id) {
+  if (!/^\d+$/.test(id)) throw new Error(`“${id}” is not a wallet (7), a transfer (7:order-17) or a reference (7 INV-9).`);
   const [found, { events }] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, { limit: HISTORY_SHOWN })]);
   const listed = found.held && await get(`wallets/${encodeURIComponent(id)}/holds?limit=${HISTORY_SHOWN}`).catch((error) => ({ error }));
   return [
@@ -90,7 +93,7 @@ async function wallet(id) {
     listed?.error && h("p.unsure", "Its holds cannot be listed: ", listed.error.message),
     listed?.holds?.length > 0 && [
       h("h3", "Active holds ", listed.next && h("span.quiet", `the first ${HISTORY_SHOWN} to expire`)),
-      table(null, listed.holds.map((each) => [link(each.id), whole(each.remaining), h("span.quiet", `until ${new Date(each.expires_at_ms).toLocaleString()}`), reference(each)])),
+      h("div.referenced", table(null, listed.holds.map((each) => [link(each.id), h("span.quiet", `until ${new Date(each.expires_at_ms).toLocaleString()}`), whole(each.remaining), reference(each)]))),
     ],
     events.length > 0 && [h("h3", "Latest events"), listOfEvents(found.id, events)],
   ];
@@ -99,19 +102,23 @@ async function wallet(id) {
 function listOfEvents(id, events) {
   const change = ({ debit, credit, amount }) =>
     debit === id ? `−${whole(amount)}` : credit === id ? `+${whole(amount)}` : "";
-  return h("div.history", table(null, events.map((each) => [clock(each.at_ms), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)])));
+  return h("div.referenced", table(null, events.map((each) => [clock(each.at_ms), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)])));
 }
 
-/** A wallet's events with this reference. That can read its whole history, so it is not repeated unasked. */
+/** A wallet's events with this reference. */
 async function search(name, id, text) {
-  settled = { name, until: Infinity };
-  const found = await get(`wallets/${id}`);
-  const { events, next, error } = await pagesOf(id, { reference: text }, () => false);
+  const [began, at_ms] = [performance.now(), Date.now()];
+  noteSettled(name, Infinity);
+  const read = Promise.all([get(`wallets/${id}`), pagesOf(id, { reference: text }, () => false)]);
+  const [found, { events, next, error }] = await read.finally(() => noteSettled(name));
   if (error) throw error;
+  const restMs = Math.max(SETTLED_PERIOD_MS, SEARCH_REST * (performance.now() - began));
+  noteSettled(name, restMs);
   return [
     h("h3", "Events of wallet ", link(found.id), " with the reference ", reference({ reference: text })),
     events.length > 0 ? listOfEvents(found.id, events) : !next && h("p.quiet", "Its history has none."),
     next && h("p.unsure", "There may be older ones. ", furtherBack()),
+    restMs > SETTLED_PERIOD_MS && h("p.unsure", `This is from ${clock(at_ms)}. Press Show to search again.`),
   ];
 }
 
@@ -240,9 +247,9 @@ async function eventsSince(wallets, isEnough) {
   return { events: [...byNumber.values()], gap: found.find(({ gap }) => gap)?.gap };
 }
 
-/** A transfer's committed steps, in the order of cause, which two shards' clocks may not show. */
+/** A transfer's committed steps, leg by leg, in the order of cause, which two shards' clocks may not show. */
 function timeline(transfer, events) {
   const steps = events.filter((each) => each.status && [each.id, each.part_of].includes(transfer.id));
   const rank = ({ type }) => ({ debited: 0, credited: 1 })[type] ?? 2;
-  return steps.sort((a, b) => rank(a) - rank(b));
+  return steps.sort((a, b) => (a.leg ?? 0) - (b.leg ?? 0) || rank(a) - rank(b));
 }

@@ -9,6 +9,7 @@ import { refreshLookup, startLookup } from "./lookup.js";
 import { showMachines } from "./machines.js";
 import { showShards } from "./shards.js";
 import { difference, showTraffic } from "./traffic.js";
+import { forgetUnanswered } from "./unanswered.js";
 
 const PERIOD_MS = 1000;
 const MACHINES_PERIOD_MS = 5000;
@@ -18,17 +19,22 @@ const ANSWER_MS_MAX = 8000;
 /** After a longer gap the page starts afresh, rather than read through all that it missed. */
 const GAP_MS_MAX = 30_000;
 
+/** The ID of the cluster that the page shows. */
+let cluster = null;
 let last = null;
 /** The last status in which every shard had a leader. No other has a cursor for all shards. */
 let lastLed = null;
 let outside = null;
 let gatewayUrls = [];
 let staleTimer;
+/** Whether a status has been given for the token, since it was entered or the page was loaded. */
+let isTokenAccepted = false;
 let outsideAskedAt = -Infinity;
 
 function show(status) {
   // Every part of the page remembers something of its cluster.
-  if (last && last.id !== status.id) return location.reload();
+  if (cluster && cluster !== status.id) return location.reload();
+  if (!cluster) startDev((cluster = status.id));
   if (status.at_ms - last?.at_ms > GAP_MS_MAX) last = null;
   showHeader(status);
   showTrouble(status);
@@ -60,9 +66,16 @@ async function lookAtMachines() {
   gatewayUrls = outside?.gateways.map(({ url }) => url) ?? gatewayUrls;
 }
 
+const isTokenUnchecked = () => hasToken() && !isTokenAccepted;
+
 /** Without its gateway the page knows nothing, and must not go on showing old advice. */
 function showSilence(error) {
   const since = last ? ` What is shown is from ${clock(last.at_ms)}.` : "";
+  if (error.code === "unavailable" && isTokenUnchecked()) {
+    const findings = [{ subject: "Your token", reason: "No server has accepted it, and no shard's leader answers. It may be wrong, or all servers may be down." }];
+    const remedy = "Sign in again if you may have mistyped it. Otherwise check that `tollgate up` is running on each machine.";
+    return showAdvice([{ severity: "impaired", findings, remedy }], []);
+  }
   if (error.code === "unavailable") {
     const findings = [{ subject: "The servers", reason: `This gateway is running, but none of them answers it.${since}` }];
     const remedy = "Check that `tollgate up` is running on each machine, and that this one can reach the others.";
@@ -104,7 +117,8 @@ async function poll() {
   const failed = status instanceof Error;
   const needsToken = ["unauthenticated", "forbidden"].includes(status.code);
   clearTimeout(staleTimer);
-  byId("sign-in").hidden = !needsToken;
+  isTokenAccepted = !failed || (isTokenAccepted && !needsToken);
+  byId("sign-in").hidden = !needsToken && !isTokenUnchecked();
   byId("sign-out").hidden = !hasToken();
   if (!failed) {
     document.body.classList.remove("stale");
@@ -129,14 +143,15 @@ async function repeat(step) {
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   signIn(event.target.elements.token.value);
+  isTokenAccepted = false;
   event.target.reset();
 };
 // Only a reload clears all that the token has shown.
 byId("sign-out").onclick = () => {
   signOut();
+  forgetUnanswered();
   location.reload();
 };
 startLookup();
-startDev();
 repeat(poll);
 repeat(refreshLookup);

@@ -26,6 +26,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("/dashboard/cascade.js", "cascade.js", "text/javascript"),
     asset!("/dashboard/lookup.js", "lookup.js", "text/javascript"),
     asset!("/dashboard/dev.js", "dev.js", "text/javascript"),
+    asset!("/dashboard/unanswered.js", "unanswered.js", "text/javascript"),
 ];
 
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
