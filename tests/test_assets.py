@@ -8,7 +8,7 @@ from itertools import count
 
 import httpx
 import pytest
-from conftest import BINARY, ROOT
+from conftest import BINARY, ROOT, dev_cluster
 from released.cluster import Cluster
 from test_released import start
 
@@ -97,6 +97,21 @@ def test_each_asset_has_its_own_supply_limit_and_their_number_is_bounded(dev):
     ledger.redeem(key="c", payer=607, amount=most, asset="B")
     assert issue("d", 611, "C", 1) is None
     dev.run(BINARY, "set", "--reset", "assets_max")
+
+
+def test_an_asset_that_is_redeemed_after_a_doubling_counts_on_neither_half():
+    def issue(wallet, asset):
+        ledger.open_wallets([wallet], asset=asset)
+        return ledger.issue(key="in", to=wallet, amount=100, asset=asset).reason
+
+    with dev_cluster("--shards=1", "--replicas=1", "--set=assets_max=1") as dev:
+        ledger = dev.client()
+        assert issue(1, "VOUCHER") is None
+        dev.run(BINARY, "reshard")
+        ledger.redeem(key="out", payer=1, amount=100, asset="VOUCHER")
+        assert [issue(2, "EUR"), issue(3, "EUR")] == [None, None]
+        assert [issue(4, "JPY"), issue(5, "JPY")] == ["asset_limit"] * 2
+        assert ledger.audit()["balanced"]
 
 
 def test_caps_go_by_an_assets_weight(dev):

@@ -255,6 +255,25 @@ def test_a_dev_cluster_takes_faults_and_resumes_once_it_is_doubled(tmp_path, fla
             assert (len(ledger.status()["shards"]), ledger.wallet(3).final) == (4, start + 1)
 
 
+def test_a_tentative_answer_names_the_shard_that_its_term_belongs_to():
+    def pay(key):
+        order = {"key": key, "from": 3, "to": 2, "amount": 1, "tier": "instant", "downgrade": False}
+        answer = httpx.post(f"{dev.url}/v1/transfers", json=order, timeout=PATIENCE_S).json()
+        return answer["status"] == "tentative" and answer
+
+    with dev_cluster(*CLUSTER) as dev, dev.client() as ledger:
+        ledger.open_wallets([2, 3])
+        ledger.issue(key="in", to=3, amount=9)
+        for shard in (1, 3):
+            end = time.monotonic() + PATIENCE_S
+            # A new leader refuses instant payments for a moment.
+            while not (answer := pay(new_key())):
+                assert time.monotonic() < end
+                time.sleep(0.05)
+            assert answer["shard"] == shard
+            dev.run(BINARY, "reshard")
+
+
 def test_an_owners_wallets_are_of_one_family_and_nobody_elses():
     pairs = [(0, 0), (7, 0), (7, 255), (3847, 0)]
     assert [wallet_number(*it) for it in pairs] == [3840, 3847, 983047, 986887]

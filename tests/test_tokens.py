@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import shutil
 import socket
 import ssl
 import subprocess
@@ -194,6 +195,53 @@ def test_a_refund_names_its_token_even_if_its_payment_forbids_it(secure):
         events = root.get("wallets/6001/history").json()["events"]
     named = {it["type"]: it["by"] for it in events if "refund_of" in it and it.get("by")}
     assert (named["rejected"], named["counted"]) == ("returns", "returns")
+
+
+def test_openings_and_closings_name_their_token(secure):
+    opener, closer = (secure.create(f"{name} --scopes transfer") for name in ("opener", "closer"))
+    with secure.client(opener["token"]) as first, secure.client(closer["token"]) as second:
+        first.open_wallets([6100])
+        second.close_wallet(6100)
+    with secure.client(secure.root) as root:
+        events = (it for it in root.events(cursor="start") if it.json.get("wallets") == [6100])
+        assert [(it.type, it.by, it.by_id) for it in (next(events), next(events))] == [
+            ("opened", "opener", opener["id"]),
+            ("closed", "closer", closer["id"]),
+        ]
+
+
+def test_each_member_of_a_group_needs_its_own_scope(secure, tmp_path):
+    secure.fund(6200, 6201)
+    with secure.client(secure.root) as root:
+        hold = root.authorize(key="order", payer=6200, amount=60)
+    tokens = {
+        scopes: secure.create(f"only-{scopes} --scopes {scopes}")["token"]
+        for scopes in ("force", "transfer", "force,transfer")
+    }
+
+    def send(scopes, *members):
+        (tmp_path / "group.json").write_text(json.dumps(members))
+        return secure.run(f"group --file {tmp_path}/group.json", tokens[scopes])
+
+    forced, capture = payment(6200, 6201, force=True), payment(6200, 6201, 60, hold=hold.id)
+    another_hold = {"key": "lock", "from": 6200, "kind": "hold", "amount": 5}
+    for other in (capture, another_hold, payment(6200, 6201)):
+        assert "lacks the transfer scope" in send("force", other, forced).stderr
+        assert "lacks the force scope" in send("transfer", other, forced).stderr
+    assert secure.final(6201) == 100
+    assert send("force", payment(6200, 6201, force=True)).returncode == 0
+    assert send("force,transfer", capture, forced).returncode == 0
+    assert secure.final(6201) == 162
+
+
+def test_the_log_counts_the_shards_of_today_with_a_file_from_before_a_doubling(tmp_path):
+    with dev_cluster("--secure", "--shards=1", "--replicas=1") as dev:
+        doubled, old = Secure(dev), shutil.copy(dev.dir / "cluster.toml", tmp_path)
+        doubled.create("early --scopes read")
+        assert doubled.run("reshard").returncode == 0
+        doubled.create("late --scopes read")
+        lines = doubled.run(f"token log --cluster {old}").stdout.splitlines()
+        assert [it.endswith("(every shard)") for it in lines if " grant " in it] == [True, True]
 
 
 def test_administrative_acts_name_their_token(secure):

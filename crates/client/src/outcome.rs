@@ -1,7 +1,7 @@
 //! What a client is told about a transfer.
 
 use tollgate_ledger::{
-    Asset, HoldState, Leg, PartId, Status, Tier, Transfer, TransferId, WalletId,
+    Asset, HoldState, Leg, PartId, ShardId, Status, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_wire::{Answer, Cap, Ticket};
 
@@ -23,6 +23,8 @@ pub struct Outcome {
     pub downgraded: Option<Cap>,
     /// Present while it is tentative. Keep it until the status is another.
     pub ticket: Option<Ticket>,
+    /// While it is tentative: the shard that accepted it, whose terms the ticket's is one of.
+    pub shard: Option<ShardId>,
     /// While it is tentative: the transfers whose pending value it spent.
     pub depends_on: Vec<TransferId>,
     /// Whether the client sent it again before its first answer, in doubt about an earlier sending.
@@ -35,6 +37,11 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// Notes which shard has answered.
+    pub(crate) fn on(self, shard: ShardId) -> Self {
+        Self { shard: self.ticket.is_some().then_some(shard), ..self }
+    }
+
     pub(crate) fn new(transfer: Transfer, tier: Tier, mut answer: Answer) -> Self {
         // A member's record says more than was sent.
         let transfer =
@@ -49,6 +56,7 @@ impl Outcome {
             tier,
             downgraded,
             ticket,
+            shard: None,
             depends_on,
             resent: false,
             hold,
@@ -105,6 +113,8 @@ impl Outcome {
 pub struct News<'a> {
     pub transfer: &'a Transfer,
     pub answer: Answer,
+    /// The shard that has answered.
+    pub shard: ShardId,
     /// See [`Outcome::tier`].
     pub tier: Tier,
     /// See [`Outcome::resent`].
@@ -114,8 +124,8 @@ pub struct News<'a> {
 }
 
 impl From<News<'_>> for Outcome {
-    fn from(News { transfer, answer, tier, resent, .. }: News<'_>) -> Self {
-        Self { resent, ..Self::new(transfer.clone(), tier, answer) }
+    fn from(News { transfer, answer, shard, tier, resent, .. }: News<'_>) -> Self {
+        Self { resent, ..Self::new(transfer.clone(), tier, answer).on(shard) }
     }
 }
 

@@ -139,6 +139,9 @@ pub(crate) struct Assets {
     pub are_in_use: bool,
     /// Issued less redeemed here, for each of which that is not zero.
     pub issued: BTreeMap<Asset, i128>,
+    /// The amounts above zero that the last doubling has left in `issued`, if it came at version 20 or later.
+    /// A doubling shares them out evenly, whichever half has the wallets that will redeem them.
+    pub inherited: BTreeMap<Asset, i128>,
 }
 
 impl Books {
@@ -161,6 +164,13 @@ impl Books {
     /// Issued less redeemed here, for each asset but the default of which that is not zero.
     pub fn issued_assets(&self) -> &BTreeMap<Asset, i128> {
         &self.front.assets.issued
+    }
+
+    /// Whether an asset counts against `assets_max`: this shard has issued more of it than it has redeemed,
+    /// both in all and since its last doubling.
+    pub fn is_issuing(&self, asset: Asset) -> bool {
+        let inherited = self.front.assets.inherited.get(&asset).copied().unwrap_or(0);
+        !asset.is_default() && self.issued(asset) > inherited
     }
 
     /// How much more of an asset this shard may issue. Each has an equal part of 64 bits, so that no

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, mem};
 
 use crate::{
-    Books, Breach, Channel, Nonce, Op, ShardId, ShardMap, Term, VERSION_19, WalletId,
+    Books, Breach, Channel, Nonce, Op, ShardId, ShardMap, Term, VERSION_19, VERSION_20, WalletId,
     asset::Assets,
     books::{Front, require},
 };
@@ -204,6 +204,12 @@ impl Books {
         *restraints = restraints.only(is_ours);
         front.halve(own, map.shard_count());
         self.count_credit_as_issued(-1);
+        // One half may reach version 20 in the pause and the other not, so this must change no supply.
+        if self.version() >= VERSION_20 {
+            let Assets { issued, inherited, .. } = &mut self.front.assets;
+            inherited.clone_from(issued);
+            inherited.retain(|_, amount| *amount > 0);
+        }
     }
 
     fn count_credit_as_issued(&mut self, sign: i128) {
@@ -220,7 +226,7 @@ impl Front {
             shard,
             channels,
             issued,
-            assets: Assets { issued: issued_assets, are_in_use: _ },
+            assets: Assets { issued: issued_assets, are_in_use: _, inherited: _ },
             lineages,
             recorded_by,
             known_returns,

@@ -2,7 +2,7 @@
 
 use tollgate_ledger::{
     Acceptance, Amount, Asset, Binder, Books, Bounds, Breach, Fork, Kind, MemoryArchive, Op, PAGES,
-    ReshardStep, ShardId, Stage, Totals, Transfer, VERSION_19, WalletId,
+    ReshardStep, ShardId, Stage, Totals, Transfer, VERSION_19, VERSION_20, WalletId,
 };
 
 #[derive(Clone)]
@@ -93,6 +93,30 @@ fn the_halves_share_out_the_wallets_their_restraints_and_the_supply() {
         (0..PAGES).for_each(|number| binder.add(&half.page(number)).unwrap());
         assert!(binder.finish().unwrap() == half && !half.is_paused());
     }
+}
+
+#[test]
+fn from_version_20_a_half_is_not_issuing_what_it_has_only_inherited() {
+    let euro = "EUR".parse().unwrap();
+    let issue = |id: &str| {
+        let transfer = Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(101));
+        Op::Post(transfer.with_asset(euro), Acceptance::Durable)
+    };
+    let mut whole = Shard::new(0);
+    whole.run([Op::OpenAs(vec![wallet(10), wallet(12)], euro), issue("10:a"), pause(1)]);
+    let old = whole.half(0);
+    whole.run([Op::Upgrade(Stage::at(VERSION_20))]);
+    let mut new = whole.half(0);
+    assert_eq!([&old, &new].map(|it| it.0.is_issuing(euro)), [true, false]);
+    assert_eq!(old.0.issued_assets(), new.0.issued_assets());
+
+    let mut binder = Binder::default();
+    (0..PAGES).for_each(|number| binder.add(&new.0.page(number)).unwrap());
+    assert!(binder.finish().unwrap() == new.0);
+    // The last section of the first page: its tag, its length, and one asset with 51.
+    assert!(new.0.page(0).ends_with(&[54, 6, 1, 3, b'E', b'U', b'R', 102]));
+    new.run([issue("12:b")]);
+    assert!(new.0.is_issuing(euro));
 }
 
 #[test]

@@ -42,10 +42,8 @@ impl Issuing {
 
     /// Whether the shard would have at most `assets_max` assets in issue with this one, or has it already.
     pub fn has_room(&self, books: &Books, asset: Asset, assets_max: u64) -> bool {
-        let issued = books.issued_assets();
-        let is_new = |it: &&Asset| !it.is_default() && issued.get(it).is_none_or(|&net| net < 0);
-        // Below 0, this shard has only redeemed what others have issued.
-        let in_issue = || issued.values().filter(|&&net| net > 0).count();
+        let is_new = |it: &&Asset| !it.is_default() && !books.is_issuing(**it);
+        let in_issue = || books.issued_assets().keys().filter(|&&it| books.is_issuing(it)).count();
         let count = || in_issue() + self.0.keys().filter(is_new).count();
         !is_new(&&asset) || self.0.contains_key(&asset) || (count() as u64) < assets_max
     }

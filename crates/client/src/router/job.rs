@@ -144,7 +144,7 @@ impl Job {
 
     /// What is news in an answer about this transfer.
     #[inline]
-    pub fn news(&mut self, mut answer: Answer) -> Option<Result<News<'_>, Error>> {
+    pub fn news(&mut self, shard: ShardId, mut answer: Answer) -> Option<Result<News<'_>, Error>> {
         let Request::Submit { transfer, tier, .. } = &mut self.order.request else { return None };
         let debited = answer.status != Status::Tentative;
         let Some(told) = &mut self.told else {
@@ -168,14 +168,21 @@ impl Job {
             let resent = self.in_doubt;
             self.told = Some(Told { tier, downgraded: answer.downgraded, seal, debited, resent });
             (self.expires, self.in_doubt) = (None, true);
-            return Some(Ok(News { transfer, answer, tier, resent, is_first: true }));
+            return Some(Ok(News { transfer, answer, shard, tier, resent, is_first: true }));
         };
         if !answer.status.is_terminal() && (told.debited || !debited) {
             return None;
         }
         told.debited = true;
         let answer = Answer { downgraded: told.downgraded, ..answer };
-        Some(Ok(News { transfer, answer, tier: told.tier, resent: told.resent, is_first: false }))
+        Some(Ok(News {
+            transfer,
+            answer,
+            shard,
+            tier: told.tier,
+            resent: told.resent,
+            is_first: false,
+        }))
     }
 
     /// Takes a refusal of the present sending, and gives the error unless it is worth another.

@@ -367,7 +367,7 @@ impl Router {
         let (tag, from_leader) = (job.tag, job.is_for_leader());
         match reply {
             Reply::Answer(answer) if job.is_transfer() => {
-                let is_last = match job.news(answer) {
+                let is_last = match job.news(self.shard, answer) {
                     None => false,
                     Some(Ok(news)) => {
                         let is_last = news.answer.status.satisfies(self.follow_until);

@@ -31,7 +31,7 @@ fn append_usual(json: &mut Vec<u8>, news: &News<'_>) -> Option<()> {
             json::append(json, &$value);
         }};
     }
-    let News { transfer, answer, tier, .. } = news;
+    let News { transfer, answer, shard, tier, .. } = news;
     let Answer { status, asset, downgraded, seal, depends_on, transfer: record, hold: _, legs: _ } =
         answer;
     let Kind::Payment(to) = transfer.kind else { return None };
@@ -79,6 +79,7 @@ fn append_usual(json: &mut Vec<u8>, news: &News<'_>) -> Option<()> {
         seal.append_ticket(transfer, json);
         text!("\"");
         field!("term", seal.term);
+        field!("shard", shard);
     } else {
         text!(r#"null,"term":null"#);
     }
@@ -131,7 +132,7 @@ mod tests {
             let seal = Some(Seal::new(&[7; 32], term, &transfer, funder.as_ref()));
             let asset = asset.map(|it| it.parse().unwrap()).unwrap_or_default();
             let answer = Answer { asset, downgraded, seal, depends_on: Vec::from_iter(dependency), ..status.into() };
-            let news = || News { transfer: &transfer, answer: answer.clone(), tier, resent: false, is_first: true };
+            let news = || News { transfer: &transfer, answer: answer.clone(), shard: 3, tier, resent: false, is_first: true };
             let mut json = Vec::new();
             append(&mut json, news());
             let outcome = Outcome::from(tollgate_client::Outcome::from(news()));

@@ -479,9 +479,13 @@ pub struct Outcome {
     /// a lookup with the ticket says `reverted`, where one without says only that it is not found.
     #[schema(value_type = Option<String>)]
     pub ticket: Option<Text<Ticket>>,
-    /// While it is tentative: the term of the leader that accepted it. If the payer's shard has a
+    /// While it is tentative: the term of the leader that accepted it. If its `shard` has a
     /// `term` event for a higher one, and no event for this transfer before that, it is reverted.
     pub term: Option<u64>,
+    /// Present while it is tentative: the shard of that leader. A doubling changes which shard a payer is on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u16>)]
+    pub shard: Option<tollgate_ledger::ShardId>,
     /// While it is tentative: the transfers whose pending value it spent.
     #[schema(value_type = Vec<String>)]
     pub depends_on: Vec<Text<TransferId>>,
@@ -526,6 +530,7 @@ impl From<tollgate_client::Outcome> for Outcome {
             downgraded: outcome.downgraded.map(|cap| cap.name().into()),
             reason: outcome.status.reason().map(|reason| reason.name().into()),
             term: outcome.ticket.as_ref().map(|ticket| ticket.seal.term),
+            shard: outcome.shard,
             ticket: outcome.ticket.map(Text),
             depends_on: outcome.depends_on.into_iter().map(Text).collect(),
         }

@@ -33,4 +33,7 @@ impl<'de> Deserialize<'de> for Asset {
 struct StoredAssets {
     are_in_use: bool,
     issued: BTreeMap<Asset, i128>,
+    /// It has a section of its own.
+    #[serde(skip)]
+    inherited: BTreeMap<Asset, i128>,
 }

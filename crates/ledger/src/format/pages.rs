@@ -63,6 +63,7 @@ mod tag {
     pub const FILE_SETTINGS: Tag = 41;
     pub const STORE: Tag = 45;
     pub const SHELF: Tag = 47;
+    pub const INHERITED_ASSETS: Tag = 54;
     pub const REQUESTER: Tag = 21;
     pub const ADMIN_ACTS: Tag = 22;
     pub const TOKEN_LIMITS: Tag = 23;
@@ -220,6 +221,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::RECORDED_BY, recorded_by);
     page.put(tag::TERMS, terms);
     page.put(tag::ASSETS, assets);
+    page.put(tag::INHERITED_ASSETS, &assets.inherited);
     page.put(tag::SETBACKS, setbacks);
     page.put(tag::DOUBTS, doubts);
     page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
@@ -266,7 +268,10 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         lineages: page.take(tag::LINEAGES)?,
         recorded_by: page.take(tag::RECORDED_BY)?,
         terms: page.take(tag::TERMS)?,
-        assets: page.take(tag::ASSETS)?,
+        assets: crate::asset::Assets {
+            inherited: page.take(tag::INHERITED_ASSETS)?,
+            ..page.take(tag::ASSETS)?
+        },
         setbacks: page.take(tag::SETBACKS)?,
         doubts: page.take(tag::DOUBTS)?,
         has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,

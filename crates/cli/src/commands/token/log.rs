@@ -24,10 +24,13 @@ struct Line<'a> {
 pub async fn run(client: &Client, format: Format) -> Result<()> {
     let names =
         TokenNames::from_iter(&client.grants().await?).with_root(client.cluster().root_token());
-    for (AdminAct { at_ms, by, what }, mut shards) in merge(client.admin_acts().await?) {
+    let acts = merge(client.admin_acts().await?);
+    // The client may only just have learnt of a doubling.
+    let shard_count = usize::from(client.current().shard_count());
+    for (AdminAct { at_ms, by, what }, mut shards) in acts {
         shards.sort_unstable();
         let place = match shards[..] {
-            _ if shards.len() == usize::from(client.shard_count()) => "every shard".to_owned(),
+            _ if shards.len() == shard_count => "every shard".to_owned(),
             [shard] => format!("shard {shard}"),
             _ => format!("shards {shards:?}"),
         };
