@@ -260,7 +260,7 @@ def test_it_lists_machines_and_says_what_to_do_without_one_or_without_its_gatewa
         page.get_by_label("API token").fill(fleet.run("token", "create", "pager", "--scopes=read"))
         page.get_by_role("button", name="Sign in").click()
         first = page.locator("#machines tr").nth(1).locator("td")
-        well = [f"a {SUBNET}.1", "a", "3 of 3", "1", "ready", f"18 to {version}", "in 29 days"]
+        well = [f"a {SUBNET}.1", "a", "3 of 3", "1", "ready", f"19 to {version}", "in 29 days"]
         expect(first).to_have_text(well)
         expect(page.locator("#advice")).to_contain_text(
             "The machine certificate on a, b, c expires"

@@ -72,7 +72,7 @@ def test_an_audit_blames_the_token_that_may_not_take_it():
         ca = {"TOLLGATE_CA": str(dev.dir / "secrets/ca.pem")}
         _, said = run(dev, "token create finance --scopes read", TOLLGATE_TOKEN=root, **ca)
         answer = run(dev, "audit", TOLLGATE_TOKEN=said.split()[0], **ca)
-    assert answer == (1, "error: cannot audit: the token lacks the admin scope\n")
+    assert answer == (1, "error: cannot audit: the token lacks the audit scope\n")
 
 
 def test_an_audit_without_a_shard_gives_no_sums(dev):
