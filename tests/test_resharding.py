@@ -274,6 +274,20 @@ def test_a_tentative_answer_names_the_shard_that_its_term_belongs_to():
             dev.run(BINARY, "reshard")
 
 
+def test_a_recovery_takes_a_cluster_file_from_before_a_doubling(tmp_path):
+    with dev_cluster("--shards=1", "--replicas=1") as dev:
+        dev.wallet(1, FUNDS)
+        (tmp_path / "old.toml").write_bytes((dev.dir / "cluster.toml").read_bytes())
+        dev.run(BINARY, "reshard")
+        dev.run(BINARY, "export", "events")
+        words = [BINARY, "recover", dev.dir / "events", "--cluster"]
+        old, new = (
+            subprocess.run([*words, file], capture_output=True, text=True)
+            for file in (tmp_path / "old.toml", dev.dir / "cluster.toml")
+        )
+        assert "doubled" not in old.stderr and old.returncode == new.returncode
+
+
 def test_an_owners_wallets_are_of_one_family_and_nobody_elses():
     pairs = [(0, 0), (7, 0), (7, 255), (3847, 0)]
     assert [wallet_number(*it) for it in pairs] == [3840, 3847, 983047, 986887]

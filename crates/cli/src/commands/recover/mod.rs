@@ -62,7 +62,7 @@ pub struct Args {
 pub async fn run(
     Args { events, past_gaps, guess, trust_hold, source, format, remote }: Args,
 ) -> Result<Exit> {
-    let client = remote.connect().await?;
+    let client = remote.connect_to_all_shards().await?;
     let mode = if past_gaps { Mode::PastGaps } else { Mode::Ordinary };
     let (url, files) = store::split_off(events)?;
     let forks = try_join_all((0..client.shard_count()).map(|shard| client.forks(shard))).await?;
