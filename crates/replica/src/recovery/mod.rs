@@ -37,6 +37,9 @@ const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
 /// That lasts for so many times as long as its own start has taken, and for this long at most.
 const CROWDED_FACTOR: u32 = 3;
 const CROWDED_MAX: Duration = Duration::from_secs(300);
+/// After a doubling all leaders open their links at once, which holds heartbeats up too. [`CROWDED_SHARDS`] would
+/// be given this long for that, and more by their square, as the links grow.
+const SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -48,6 +51,7 @@ pub(crate) struct Recovery {
     has_saved_tail: bool,
     first_polled_at: Option<Instant>,
     patient_until: Option<Instant>,
+    settling_until: Option<Instant>,
 }
 
 impl Recovery {
@@ -64,9 +68,25 @@ impl Recovery {
         if !consensus.is_reconciled() && place.0.shards.len() > CROWDED_SHARDS {
             self.patient_until = Some(now + CROWDED_MAX.min((now - started_at) * CROWDED_FACTOR));
             consensus.set_patience(CROWDED_PATIENCE);
+        } else if self.is_settling(now) {
+            self.patient_until = self.patient_until.max(self.settling_until);
+            consensus.set_patience(CROWDED_PATIENCE);
         } else if self.patient_until.take_if(|until| now >= *until).is_some() {
             consensus.set_patience(Duration::ZERO);
         }
+    }
+
+    /// The cluster has just been doubled to so many `shards`, and this replica's books have yet to be halved.
+    pub fn note_doubling(&mut self, now: Instant, shards: usize) {
+        if shards > CROWDED_SHARDS {
+            let time = SETTLING * (shards / CROWDED_SHARDS).pow(2) as u32;
+            self.settling_until = Some(now + time.min(CROWDED_MAX));
+        }
+    }
+
+    /// Whether very many shards may still be opening their links after a doubling.
+    pub fn is_settling(&self, now: Instant) -> bool {
+        self.settling_until.is_some_and(|until| now < until)
     }
 
     /// Keeps what an entry says of other shards, since it is about to leave memory unapplied.

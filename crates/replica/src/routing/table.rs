@@ -55,6 +55,9 @@ pub(crate) struct RouteTable {
     down_since: BTreeMap<ShardId, Instant>,
     /// When a link last came up in a large cluster, whose start can take minutes on short CPU. Floods would add to that.
     starting_at: Instant,
+    /// Set while such a cluster opens all its links after a doubling. Payments have not stopped, so most links have
+    /// escrow. Yet no route is looked for while links still come up, since the floods would keep the rest down.
+    pub is_settling: bool,
     /// For each shard whose leader has lately sent us a flood: when, and by which path.
     heard: BTreeMap<ShardId, (Instant, Route)>,
     /// For each shard that has not answered a request: from when another may carry the cluster file.
@@ -73,6 +76,7 @@ impl RouteTable {
             early_requests_left: 0,
             down_since,
             starting_at: now,
+            is_settling: false,
             heard,
             cluster_due_at,
             detours,
@@ -131,6 +135,10 @@ impl RouteTable {
                 let due = if self.heard.contains_key(&shard) { since } else { due };
                 overdue.extend((due <= now).then_some((due, shard)));
             }
+        }
+        if self.is_settling && now < self.starting_at + REQUEST_IDLE_AFTER {
+            self.early_requests_left = 0;
+            overdue.clear();
         }
         overdue.sort_unstable();
         for &(_, shard) in overdue.iter().take(FLOODS_MAX) {

@@ -10,7 +10,7 @@ use tollgate_ledger::{Books, MemoryArchive};
 use tollgate_wire::{Placement, Settings, Shard};
 
 use super::*;
-use crate::{Boot, Output, PeerMessage, Replica, message::Body};
+use crate::{Boot, Output, PeerMessage, Replica, message::Body, recovery::Recovery};
 
 pub(crate) fn cluster(shards: usize) -> Cluster {
     let seat = Placement::first("m", 1);
@@ -221,6 +221,30 @@ fn a_large_cluster_floods_for_no_idle_link_while_others_are_still_coming_up() {
         !sent.is_empty()
     });
     assert_eq!(first_flood, Some(25));
+}
+
+/// Bug 557.
+#[test]
+fn after_a_doubling_a_large_cluster_floods_for_no_link_at_all_while_others_are_still_coming_up() {
+    let first_flood = |shards| {
+        let (start, cluster) = (Instant::now(), cluster(shards));
+        let (mut table, mut recovery) =
+            (RouteTable::new(start, node("0.0"), 1), Recovery::default());
+        recovery.note_doubling(start, shards);
+        (0..60).find(|&second| {
+            let (now, mut sent) = (start + Duration::from_secs(second.into()), Vec::new());
+            let is_up = |shard| shard <= second.min(20);
+            let peer = |shard| Peer {
+                leader: is_up(shard).then_some(Node { shard, seat: 0 }),
+                has_escrow: true,
+            };
+            table.is_settling = recovery.is_settling(now);
+            table.poll(now, &cluster, peer, &mut sent);
+            table.request_now(now, &cluster, || Some(63), &mut sent);
+            !sent.is_empty()
+        })
+    };
+    assert_eq!([64, 256, 512].map(first_flood), [0, 16, 25].map(Some));
 }
 
 #[test]
