@@ -3,7 +3,7 @@
 //! Books remember the terms of other shards' leaders, and tickets those of their own, so a cluster
 //! that began again at term 1 would fence out its own leaders. The upper half of a term is
 //! therefore an epoch, and a restored cluster starts in the next one: above every term that its
-//! ancestor reached, also after the cut.
+//! ancestor reached, also after the cut. Its first election then skips to a random term of that epoch.
 
 use std::path::Path;
 

@@ -19,6 +19,9 @@ use crate::progress::Progress;
 use crate::writer::Writer;
 use crate::{Config, Entry, Limits, Position, Recovered, Seat};
 
+/// It is below the Unix time in seconds, which bounds the terms that a disk may have forgotten.
+const RESTORED_SKIP_MAX: u64 = 1 << 30;
+
 pub(crate) struct Node {
     seat: Seat,
     seats: u8,
@@ -162,6 +165,15 @@ impl Node {
     pub fn observe(&mut self, term: u64) {
         if term > self.term() {
             self.enter(term, State::Follower, None);
+        }
+    }
+
+    /// Skips a random number of terms if the log is as a restore left it. Clusters that are restored from one
+    /// backup begin alike, and their terms are all that tells their tickets apart.
+    pub fn leave_restored_term(&mut self) {
+        let Position { term, nonce, .. } = self.log.last();
+        if term > 0 && term as u32 == 0 && nonce == 0 {
+            self.observe(term + self.nonce % RESTORED_SKIP_MAX);
         }
     }
 

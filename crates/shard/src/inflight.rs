@@ -29,6 +29,8 @@ use crate::{
 
 const RESTORED_SINCE: &str = "that ticket seems to be from before a restore that lost its payment; \
     look the ID up without the ticket, and send the payment again if it is not found";
+/// How many elections a leader may have missed without knowing that it was deposed.
+const UNSEEN_TERMS_MAX: Term = 1_024;
 
 pub(crate) struct InFlightTable {
     /// Tickets are sealed with these.
@@ -418,10 +420,10 @@ impl InFlightTable {
     /// Whether the ticket may be from before a restore, and the books do not tell its payment's end. That
     /// payment may have completed, so it must not be called reverted, and may be sent again.
     fn was_lost_in_restore(&self, cx: &Context, Ticket { transfer, seal }: &Ticket) -> bool {
-        // Clusters that are restored from one backup share their epoch and their secret.
+        // Two clusters that `fc1cbfc0` has restored from one backup have the same terms.
         let may_be_foreign = cx.books.is_recovering()
             && self.entries.get(&transfer.id).is_none_or(|entry| entry.credit.is_none());
-        (may_be_foreign || seal.term >> EPOCH_SHIFT != self.term >> EPOCH_SHIFT)
+        (may_be_foreign || !self.is_own_term(cx.books, seal.term))
             && match cx.books.outcome(&transfer.id, cx.archive) {
                 Some((decided, status, _)) => {
                     transfer.is_superseded_by(&decided, &status)
@@ -429,6 +431,18 @@ impl InFlightTable {
                 }
                 None => !cx.books.bars(&transfer.id, cx.archive),
             }
+    }
+
+    /// Whether `term` is one of this cluster's. Those that are restored from one backup share their epoch and
+    /// their secret, but each begins at a random term.
+    fn is_own_term(&self, books: &Books, term: Term) -> bool {
+        let epoch = self.term >> EPOCH_SHIFT;
+        let is_too_old_to_tell = || books.leaders().next().is_some_and(|(first, _)| term < first);
+        term >> EPOCH_SHIFT == epoch
+            && (epoch == 0
+                || (self.term..self.term + UNSEEN_TERMS_MAX).contains(&term)
+                || books.leaders().any(|(listed, _)| listed == term)
+                || is_too_old_to_tell())
     }
 
     /// Goes on with an inquiry, now that this is known to have been the leader when it was made.

@@ -154,6 +154,46 @@ async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_left_undeci
     dev.assert_balanced().await;
 }
 
+/// Bug 585.
+#[tokio::test]
+async fn a_second_restore_of_one_backup_leaves_the_first_ones_payments_undecided() {
+    let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 3).await);
+    let [backup, copy] = ["backup", "copy"].map(|name| kept.path().join(name));
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    Backup::take(&dev.client, &backup).await.unwrap();
+    copy_folder(&backup, &copy);
+    let first = replace(dev, &backup).await;
+    let (told, handle) = first.pay(alice, bob, 30, Tier::Instant).await;
+    handle.settled().await.unwrap();
+
+    let second = replace(first, &copy).await;
+    second.run("set --reset recovering").await.says(0, "");
+    let shown = second.client.lookup(told.transfer.id.clone(), told.ticket, Tier::Safe).await;
+    assert!(shown.unwrap_err().to_string().contains("from before a restore"));
+    let resent = second.client.submit(told.transfer, Tier::Safe, false).settled().await;
+    assert_eq!(resent.unwrap().status, Status::Completed);
+}
+
+/// Bug 588, which is open. The unfreeze changes nothing, and is sent only to stop a freeze that is on its way.
+#[tokio::test]
+#[should_panic(expected = "an outdated freeze has landed")]
+async fn a_freeze_that_was_outdated_stays_so_after_a_restore_and_a_recovery() {
+    let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 3).await);
+    let [backup, csv] = ["backup", "csv"].map(|name| kept.path().join(name));
+    let alice = dev.wallet(0, 100).await;
+    Backup::take(&dev.client, &backup).await.unwrap();
+    dev.client.set_frozen_after(alice, false, 0).await.unwrap();
+    let outdated = dev.client.set_frozen_after(alice, true, 0).await.unwrap_err();
+    assert_eq!(outdated.refusal(), Some(&Refusal::StaleFreeze(1)));
+    dev.run(&format!("export {}", csv.display())).await.says(0, "history.csv");
+
+    let dev = replace(dev, &backup).await;
+    dev.run(&format!("recover {}", csv.display())).await.says(0, "");
+    dev.run("set --reset recovering").await.says(0, "");
+    let again = dev.client.set_frozen_after(alice, true, 0).await;
+    assert!(again.is_err(), "an outdated freeze has landed");
+}
+
 #[tokio::test]
 async fn machines_are_restored_one_at_a_time_and_only_from_the_same_sound_backup() {
     let kept = TempDir::new().unwrap();
