@@ -16,9 +16,9 @@ use crate::{
     manifest,
 };
 
-/// An export's temporary backup is beside its output, since the usual place may be small, or in memory.
-/// The folder is there for as long as the export is unfinished.
-const SCRATCH: &str = "backup-for-export";
+/// The folder for a command's temporary backup. It is beside the command's output, since the usual place may be
+/// small, or in memory. The next run removes it, so it has a name that no user would give to a folder.
+pub const SCRATCH: &str = ".tollgate-scratch";
 
 /// Creates the folder for a backup, unless something else is in it already.
 pub(crate) fn create_for_backup(dir: &Path) -> Result<()> {
@@ -76,6 +76,7 @@ fn is_of_backup(name: &str) -> bool {
     Part::is_name(name) || name == manifest::DRAFT
 }
 
+/// The scratch folder is there for as long as an export is unfinished.
 fn is_of_export(dir: &Path, name: &str) -> bool {
     (name == SCRATCH || export::is_name(name)) && dir.join(SCRATCH).exists()
 }

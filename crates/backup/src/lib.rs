@@ -37,7 +37,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 pub use chain::Base;
 pub use export::{Exported, Quoted};
-pub use folder::ExportFolder;
+pub use folder::{ExportFolder, SCRATCH};
 pub use from_store::{Fetched, Scratch, StoreMoment};
 pub use later::{Later, Sought, later_events};
 pub use manifest::{Manifest, ShardManifest};

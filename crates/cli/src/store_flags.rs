@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_backup::{Backup, Fetched, Scratch, StoreMoment};
+use tollgate_backup::{Backup, Fetched, SCRATCH, Scratch, StoreMoment};
 use tollgate_store::{Choice, Key, Source, Url};
 use tollgate_wire::{Cluster, Settings, StoreStatus, StoreTarget};
 
@@ -14,9 +14,6 @@ use crate::{
     output::{note, rfc3339, warn},
     period::unix_ms,
 };
-
-/// The folder into which a store is fetched, beside what is made of it.
-const SCRATCH: &str = "from-store";
 
 /// Which cluster's backup to read in a store.
 #[derive(Clone, clap::Args)]

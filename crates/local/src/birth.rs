@@ -49,7 +49,7 @@ pub fn secure(cluster: &mut Cluster, secrets: &Path) -> Result<()> {
 /// name last, so the next call knows what an interrupted one has left.
 pub fn write(cluster: &mut Cluster, out: &Folder, is_secure: bool) -> Result<()> {
     let (file, secrets) = (out.cluster_file(), out.secrets());
-    let draft = secrets.with_extension("unfinished");
+    let draft = secrets.with_file_name(".tollgate-unfinished-secrets");
     durable::create_folder(out.path(), 0o777)
         .with_context(|| format!("cannot make {}", out.path().display()))?;
     let is_of_draft = |saved: Cluster| {

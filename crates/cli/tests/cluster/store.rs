@@ -809,3 +809,23 @@ async fn escrow_is_not_completed_if_its_payee_has_closed_at_the_last_moment() {
         until(async || status_of(&dev, &told.transfer).await, |it| *it != Some(Status::Debited));
     assert_eq!(ended.await, Some(Status::Refunded(Reason::PayeeClosed)));
 }
+
+/// Bug 586.
+#[tokio::test]
+async fn no_command_takes_a_users_backup_for_its_own_leftovers() {
+    let (store, dev) = (Store::new(), Dev::start(1, 1).await);
+    store.attach(&dev).await;
+    let source = store.words();
+    for (name, line, code) in [
+        ("from-store", format!("restore {source} --dev --replicas 1 --dir out"), 0),
+        ("from-store", format!("init a=127.0.0.1 --replicas 1 --out out --restore {source}"), 0),
+        ("secrets.unfinished", "init a=127.0.0.1 --replicas 1 --out out".into(), 0),
+        ("backup-for-export", "export out --from out/backup-for-export".into(), 1),
+    ] {
+        store.run(&format!("store fetch {source} out/{name}")).await.says(0, "");
+        let ran = store.run(&line).await;
+        store.run(&format!("backup out/{name} --verify")).await.says(0, "balanced");
+        ran.says(code, "");
+        fs::remove_dir_all(store.path("out")).unwrap();
+    }
+}
