@@ -167,6 +167,11 @@ impl Backup {
         Ok(links)
     }
 
+    /// Where the earlier backups that have some of its events were found, latest first.
+    pub fn base_folders(&self) -> impl Iterator<Item = &Path> {
+        self.chain[1..].iter().filter(|it| !it.is_passed_over()).map(|it| it.dir.as_path())
+    }
+
     /// The manifests of the earlier backups that only lead to others.
     pub(crate) fn passed_over(&self) -> Vec<&Manifest> {
         self.chain[1..].iter().filter(|it| it.is_passed_over()).map(|it| &it.manifest).collect()

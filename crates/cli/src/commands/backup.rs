@@ -50,9 +50,11 @@ pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exi
         true => format!("{GREEN}balanced{GREEN:#}"),
         false => format!("{RED}NOT BALANCED{RED:#}"),
     };
+    let folders = Vec::from_iter(backup.base_folders().map(|it| it.display().to_string()));
     let inherited = manifest.base.as_ref().map_or_else(String::new, |base| {
         let events = counted(base.inherited.iter().sum::<u64>(), "event");
-        format!("\nit needs backup {} for {events}", base.id)
+        let folders = String::from_iter(folders.iter().map(|it| format!("\n  found in {it}")));
+        format!("\nit needs backup {} for {events}{folders}", base.id)
     });
     let text = format!(
         "backup {id} in {}\ncheckpoint {} at {}: {}, {}{inherited}\n{verdict}: final {} + escrow {}, issued {}",
@@ -72,6 +74,7 @@ pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exi
         "at_ms": manifest.at_ms,
         "events": events,
         "base": manifest.base.as_ref().map(|base| &base.id),
+        "base_folders": folders,
         "issued": Sum(totals.issued),
         "final": Sum::from(totals.balances),
         "escrow": Sum::from(totals.escrow),

@@ -60,6 +60,20 @@ async fn a_chain_that_has_moved_holds_what_a_whole_backup_does() {
     dev.run(&adding(&moved, "e", "d")).await.says(1, "is a backup of cluster");
 }
 
+/// Bug 587.
+#[tokio::test]
+async fn the_check_of_a_copy_says_that_it_has_read_the_originals_base() {
+    let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 1).await);
+    let root = kept.path().canonicalize().unwrap();
+    Backup::take(&dev.client, &root.join("a")).await.unwrap();
+    dev.run(&adding(&root, "b", "a")).await.says(0, "balanced");
+    copy_folder(&root.join("b"), &root.join("offsite/b"));
+    let found = |name| format!("found in {}\n", root.join(name).display());
+    run(&root, "backup offsite/b --verify").await.says(0, &found("a"));
+    copy_folder(&root.join("a"), &root.join("offsite/a"));
+    run(&root, "backup offsite/b --verify").await.says(0, &found("offsite/a"));
+}
+
 #[tokio::test]
 async fn a_base_that_is_missing_wrong_or_damaged_is_named() {
     let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 1).await);
