@@ -16,7 +16,7 @@ use futures::{
 };
 use tokio::sync::watch;
 use tollgate_client::{Client, Error, ErrorKind, Forks, PendingTracker};
-use tollgate_ledger::{Event, ShardId, Tier, TokenId, TokenNames, WalletId};
+use tollgate_ledger::{Event, Fact, ShardId, Term, Tier, TokenId, TokenNames, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
@@ -311,7 +311,10 @@ impl Follower {
         let (forks, notice) = (self.client.forks(shard).await?, self.cursor.notice);
         if self.wallet.is_some() {
             let last = forks.last_shared_with(self.shard).filter(|it| it.event < self.cursor.event);
-            (self.shard, self.cursor) = (shard, Cursor { notice, ..last.unwrap_or(self.cursor) });
+            if let Some(fork) = last {
+                self.cursor = self.past_told_terms(shard, Cursor { notice, ..fork }).await?;
+            }
+            self.shard = shard;
         } else if let Some((parent, birth)) = forks.birth() {
             let is_taken =
                 |all: &BTreeMap<_, u64>| all.get(&parent).is_none_or(|&it| it >= birth.event);
@@ -321,6 +324,18 @@ impl Follower {
             }
         }
         Ok(self.forks.insert(forks).clone())
+    }
+
+    /// The place on its wallet's new `shard` for a reader that has gone beyond the `fork` on the old one.
+    /// Terms that began in the doubling's pause follow the fork on both, and the reader must not hear them again.
+    async fn past_told_terms(&self, shard: ShardId, fork: Cursor) -> Result<Cursor, Error> {
+        let limit = (self.cursor.event - fork.event).min(self.feeds.page_items().into()) as u16;
+        match self.client.feed_up_to(shard, Some(fork), self.wallet, limit).await {
+            Ok(page) => Ok(pass_terms(fork, &page.items, self.cursor.term)),
+            // The next page gets the same refusal, and may be able to go on.
+            Err(error) if matches!(error.refusal(), Some(Refusal::Forgotten(..))) => Ok(fork),
+            Err(error) => Err(error),
+        }
     }
 
     /// Takes up a doubling, and gives the followers of the shards that its own has become.
@@ -336,11 +351,66 @@ impl Follower {
     }
 }
 
+/// Moves `cursor` past the starts of terms up to `last` with which a page begins.
+fn pass_terms(mut cursor: Cursor, items: &[FeedItem], last: Term) -> Cursor {
+    for item in items {
+        if let FeedItem::Event(number, event) = item {
+            if !matches!(event.fact, Fact::Term(term, ..) if term <= last) {
+                break;
+            }
+            cursor.pass(*number, event);
+        }
+    }
+    cursor
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Instant;
 
+    use tollgate_wire::{Feed, Leadership, ReplicaStatus, frame::Accepted};
+
     use super::*;
+    use crate::scripted;
+
+    /// Bug 581. One shard was doubled after event 5, and the upper half has terms 2 to 4 as events 6 to 8.
+    #[tokio::test]
+    async fn a_wallet_that_moves_to_the_upper_half_hears_no_term_again() {
+        let at = |event| Cursor { event, term: event - 4, ..Cursor::default() };
+        let start = move |number| {
+            let fact = Fact::Term(at(number).term, 0, Vec::new());
+            FeedItem::Event(number, Event { at_ms: 0, fact, by: TokenId::default() })
+        };
+        let upper_half = move |request| match request {
+            Request::Status => Ok(Reply::Status(Box::new(ReplicaStatus {
+                forks: vec![(1, at(5))],
+                ..scripted::status(Default::default())
+            }))),
+            Request::Feed { after: Some(after), .. } => Ok(Reply::Feed(Feed {
+                items: (after.event + 1..=8).map(start).collect(),
+                ..Feed::empty(at(8))
+            })),
+            _ => Ok(Reply::Leadership(Leadership { term: 4, leader: Some(0), leaderless_ms: 0 })),
+        };
+        let welcome = Ok(Accepted { epoch: 1, shared: None });
+        let port = scripted::listen(welcome, Arc::new(upper_half)).await;
+        let mut cluster = scripted::cluster(&[&[1], &[port]]);
+        cluster.restored_from = Some("a-backup-of-doubled-shards".into());
+        let client = Client::new(cluster, Default::default()).unwrap();
+        let wallet = client.shard_map().wallet_at(1, 1);
+        for told in 5..=7 {
+            let (from, taken) = (Start { cursor: at(told), guessed_at_ms: None }, Taken::default());
+            let follower = Feeds::default().follow(client.clone(), 0, from, wallet, &taken);
+            let mut updates = follower.into_stream().boxed();
+            let first = loop {
+                match updates.next().await.unwrap() {
+                    (_, FeedUpdate::Item(item, _)) => break item,
+                    (_, update) => assert!(matches!(update, FeedUpdate::Through(_))),
+                }
+            };
+            assert_eq!(first, start(told + 1));
+        }
+    }
 
     #[tokio::test]
     async fn a_stream_that_has_no_other_shard_gives_a_slow_one_the_whole_deadline() {

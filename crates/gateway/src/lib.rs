@@ -51,6 +51,9 @@ mod read_quota;
 mod request_id;
 mod route_class;
 mod routes;
+#[cfg(test)]
+#[path = "../../client/tests/scripted/mod.rs"]
+mod scripted;
 mod selection;
 mod state;
 mod submission;

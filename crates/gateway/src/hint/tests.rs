@@ -8,15 +8,13 @@ use tollgate_ledger::Status;
 use tollgate_wire::{self as wire, Leadership, Machine, Refusal, Reply, frame::Accepted};
 
 use super::HEADER;
+use crate::scripted;
 use crate::{
     Options,
     extract::Raw,
     routes::transfers::pay,
     state::{Gateway, Shared},
 };
-
-#[path = "../../../client/tests/scripted/mod.rs"]
-mod scripted;
 
 /// Its one shard has the `leader` that the test says. The gateway beside seat N has the port N + 1.
 async fn gateway(leader: &watch::Sender<u8>) -> Gateway {
