@@ -78,7 +78,7 @@ fn a_refused_closing_makes_its_own_wallet_start_over_and_nothing_else() {
         let set = |leader: &mut Leader| leader.admit_change(caller(1), Request::Set(Vec::new()));
         assert_eq!(set(leader), Err(Refusal::Undecided));
         assert_eq!(close(leader, 0), Err(Refusal::Undecided));
-        assert_eq!(close(leader, 7), Err(Refusal::StaleClose(0)));
+        assert_eq!(close(leader, 7), Ok(None), "its refusal is logged first");
         assert_eq!((set(leader), close(leader, 0)), (Ok(()), Err(Refusal::Undecided)));
     });
 }

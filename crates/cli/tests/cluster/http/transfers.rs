@@ -27,12 +27,12 @@ async fn a_wallet_is_opened_funded_emptied_and_closed() {
         http.post("/v1/redemptions", json!({"key": "out", "from": 7, "amount": 50})).await;
     has(&redeemed.ok(), json!({"status": "completed", "to": null}));
     // Bug 424: the first could be a late sending of the closing that was refused.
-    for query in ["", "?close_version=2"] {
+    for (query, next) in [("", 2), ("?close_version=7", 3)] {
         let late = http.send(&format!("DELETE /v1/wallets/7{query}"), "").await;
-        assert_eq!(late.problem(409, "conflict")["close_version"], 1);
+        assert_eq!(late.problem(409, "conflict")["close_version"], next);
     }
     has(&http.get("/v1/wallets/7").await.ok(), json!({"closed": false}));
-    http.send("DELETE /v1/wallets/7?close_version=1", "").await.ok();
+    http.send("DELETE /v1/wallets/7?close_version=3", "").await.ok();
     has(&http.get("/v1/wallets/7").await.ok(), json!({"final": 0, "closed": true}));
 
     let range = json!({"range": {"first": 1, "last": 25_000}});
