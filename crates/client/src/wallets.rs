@@ -90,7 +90,8 @@ impl Client {
         self.close_by(Route::LeaderPatiently, wallet, None).await
     }
 
-    /// The same, for a request that may be late. It gets `StaleClose` unless that would give this `version`.
+    /// Closes a wallet for a request that may be late. `version` is 0, or what the last `StaleClose` gave.
+    /// If a closing has been refused since, this gets `StaleClose` with a new number.
     pub async fn close_after(&self, wallet: WalletId, version: u64) -> Result<(), Error> {
         self.close_by(Route::Leader, wallet, Some(version)).await
     }
@@ -102,9 +103,10 @@ impl Client {
         named: Option<u64>,
     ) -> Result<(), Error> {
         let ask = |request| self.exchange(self.shard_of(wallet), route, request);
-        let answer = match ask(Request::Close(wallet)).await {
+        let first = named.map_or(Request::Close(wallet), |it| Request::CloseAfter(wallet, it));
+        let answer = match ask(first).await {
             Err(Error { kind: ErrorKind::Refused(Refusal::StaleClose(present)), .. })
-                if named.is_none_or(|it| it == present) =>
+                if named.is_none() =>
             {
                 ask(Request::CloseAfter(wallet, present)).await
             }

@@ -45,7 +45,9 @@ pub(crate) struct Admin {
     /// for if it is an `Open`.
     requests: VecDeque<(Permit, Option<Opening>)>,
     /// One for each uncommitted `RefuseClose`, in log order.
-    refused_closings: VecDeque<(Permit, WalletId, Refusal)>,
+    refused_closings: VecDeque<(Permit, WalletId, Option<Refusal>)>,
+    /// When the latest closings that named an outdated count were told the new one.
+    told_counts: VecDeque<(Instant, WalletId)>,
     /// What has been asked for once since the last change was proposed.
     asked: VecDeque<(Instant, (Session, Subject, Request))>,
     /// Whether a `Set` is uncommitted.

@@ -979,7 +979,8 @@ impl Leader {
                 self.transfers.meet(cx, &mut self.commons, need);
             }
             Request::Close(id) | Request::CloseAfter(id, _) => {
-                let version = if let Request::CloseAfter(_, named) = request { named } else { 0 };
+                let version =
+                    if let Request::CloseAfter(_, it) = request { Some(it) } else { None };
                 let parts = (&mut self.commons, &self.transfers);
                 return self.admin.close(cx, parts, permit, (id, version), cost);
             }

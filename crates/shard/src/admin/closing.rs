@@ -1,10 +1,12 @@
 //! Requests to close a wallet. A refusal is logged too, so that no late copy of the request can succeed.
 
+use std::time::{Duration, Instant};
+
 use tollgate_ledger::{Books, Op, WalletId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Refusal, Reply, Request};
 
-use super::{Admin, Subject};
+use super::{ASKED_MAX, Admin, Subject};
 use crate::{
     Context,
     budgets::Permit,
@@ -13,14 +15,21 @@ use crate::{
     transfers::Transfers,
 };
 
+/// For how long a caller that has been told a wallet's count may confirm its closing before another outdated
+/// closing raises the count again. Without that, two callers could each spoil the other's number for ever.
+const TIME_TO_CONFIRM: Duration = Duration::from_secs(1);
+
 impl Admin {
     /// Proposes a closing or its refusal. Gives the answer if there is nothing to log.
+    ///
+    /// A closing that names no `version` is a client's first step. To be told the count does not end its request,
+    /// so that is not logged.
     pub fn close(
         &mut self,
         cx: &Context,
         parts: (&mut Commons, &Transfers),
         permit: Permit,
-        (id, version): (WalletId, u64),
+        (id, version): (WalletId, Option<u64>),
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         let result = self.try_closing(cx, parts, permit, (id, version), cost);
@@ -35,7 +44,7 @@ impl Admin {
         cx: &Context,
         (commons, transfers): (&mut Commons, &Transfers),
         permit: Permit,
-        (id, version): (WalletId, u64),
+        (id, version): (WalletId, Option<u64>),
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         let Commons { speculation, peers, .. } = &*commons;
@@ -47,11 +56,22 @@ impl Admin {
         *cost += closing_cost(cx.books);
         if transfers.has_line(id) || !speculation.is_closable(cx.books, peers, id) {
             let refusal = if exists { Refusal::NotEmpty } else { Refusal::NotFound };
-            commons.proposer.push_urgent(Op::RefuseClose(id));
-            self.refused_closings.push_back((permit, id, refusal));
+            self.refuse_closing(commons, permit, id, Some(refusal));
             return Ok(None);
         }
-        self.check_close_version(cx.books, id, version)?;
+        if self.refused_closings.iter().any(|&(_, wallet, _)| wallet == id) {
+            return Err(Refusal::Undecided);
+        }
+        let present = cx.books.close_version(id);
+        if version.unwrap_or(0) != present {
+            if self.is_awaiting_confirmation(cx.now, id) {
+                return Err(Refusal::Undecided);
+            } else if version.is_none() {
+                return Err(Refusal::StaleClose(present));
+            }
+            self.refuse_closing(commons, permit, id, None);
+            return Ok(None);
+        }
         self.admit_change(cx.now, permit.caller.session, Subject::Wallet(id), Request::Close(id))?;
         commons.act_for(cx.now, permit.caller);
         if !commons.speculate(cx.now, |it, peers| it.close(cx.books, peers, id)) {
@@ -62,23 +82,32 @@ impl Admin {
         Ok(None)
     }
 
+    /// Without a `refusal`, the caller is to be told the new count.
+    fn refuse_closing(
+        &mut self,
+        commons: &mut Commons,
+        permit: Permit,
+        id: WalletId,
+        refusal: Option<Refusal>,
+    ) {
+        commons.proposer.push_urgent(Op::RefuseClose(id));
+        self.refused_closings.push_back((permit, id, refusal));
+    }
+
     pub fn finish_refusal(&mut self, cx: &mut Context) {
-        let (permit, _, refusal) = self.refused_closings.pop_front().expect("it was proposed");
+        let (permit, id, refusal) = self.refused_closings.pop_front().expect("it was proposed");
+        let refusal = refusal.unwrap_or_else(|| {
+            if self.told_counts.len() == ASKED_MAX {
+                self.told_counts.pop_front();
+            }
+            self.told_counts.push_back((cx.now, id));
+            Refusal::StaleClose(cx.books.close_version(id))
+        });
         cx.answer(permit.caller, Err(refusal));
     }
 
-    /// Fails unless a closing that names `version` was made after the wallet's last one was refused.
-    fn check_close_version(
-        &self,
-        books: &Books,
-        id: WalletId,
-        version: u64,
-    ) -> Result<(), Refusal> {
-        if self.refused_closings.iter().any(|&(_, wallet, _)| wallet == id) {
-            return Err(Refusal::Undecided);
-        }
-        let present = books.close_version(id);
-        if version == present { Ok(()) } else { Err(Refusal::StaleClose(present)) }
+    fn is_awaiting_confirmation(&self, now: Instant, id: WalletId) -> bool {
+        self.told_counts.iter().any(|&(at, wallet)| wallet == id && now < at + TIME_TO_CONFIRM)
     }
 }
 

@@ -83,6 +83,24 @@ fn a_refused_closing_makes_its_own_wallet_start_over_and_nothing_else() {
     });
 }
 
+/// Bug 580.
+#[test]
+fn a_caller_has_time_to_confirm_its_closing_before_another_spoils_its_number() {
+    let id = "2".parse().unwrap();
+    lead(&Op::Open(vec![id]), |leader, cx| {
+        let close = |leader: &mut Leader, cx: &mut Context, version| {
+            let permit = leader.commons.budgets.admit(caller(0), Class::Wallets, 0).unwrap();
+            leader.first_step(cx, &None, permit, Request::CloseAfter(id, version), &mut 0)
+        };
+        assert_eq!(close(leader, cx, 7), Ok(None));
+        leader.admin.finish_refusal(cx);
+        assert_eq!(close(leader, cx, 7), Err(Refusal::Undecided));
+        cx.now += Duration::from_secs(1);
+        assert_eq!(close(leader, cx, 7), Ok(None));
+        assert_eq!(leader.commons.proposer.queued(), [Op::RefuseClose(id), Op::RefuseClose(id)]);
+    });
+}
+
 #[test]
 fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {

@@ -45,3 +45,27 @@ async fn a_conflict_shows_what_the_key_has_paid_as_far_as_the_token_may_see() {
     let refused = dev.run(&format!("{line} --token {token}")).await;
     assert!(!refused.says(3, "look that transfer up first").stderr.contains("7777"));
 }
+
+/// Opens wallet 7 after a closing of it has been refused.
+async fn open_after_a_refused_closing(http: &Http) {
+    http.send("DELETE /v1/wallets/7", "").await.problem(404, "not_found");
+    http.post("/v1/wallets", json!({"id": 7})).await.ok();
+}
+
+/// Sends a bare closing of wallet 7, and gives the request that would confirm it.
+async fn confirmation(http: &Http) -> String {
+    let refused = http.send("DELETE /v1/wallets/7", "").await.problem(409, "conflict");
+    format!("DELETE /v1/wallets/7?close_version={}", refused["close_version"])
+}
+
+/// Bug 580.
+#[tokio::test]
+async fn a_closing_that_was_held_up_does_not_land_after_a_later_one_got_a_conflict() {
+    let dev = Dev::start(1, 1).await;
+    let http = Http::new(&dev);
+    open_after_a_refused_closing(&http).await;
+    let held_up = confirmation(&http).await;
+    confirmation(&http).await;
+    http.send(&held_up, "").await.problem(409, "conflict");
+    assert_eq!(http.get("/v1/wallets/7").await.ok()["closed"], false);
+}
