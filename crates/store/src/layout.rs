@@ -116,14 +116,17 @@ impl Writer {
                 break;
             }
         }
-        // A store's listings may lag behind its objects.
-        loop {
-            let next = LogName { writer: self, number: last.map_or(0, |it| it.number + 1) };
-            if !shard.has(&next.path()).await? {
-                return Ok(last);
+        // A store's listings may lag behind its objects. The search gallops, so it also ends while the log grows.
+        let (mut count, mut step, mut lacked) = (last.map_or(0, |it| it.number + 1), 1, u64::MAX);
+        while count < lacked {
+            let number = (count + step - 1).min(count.midpoint(lacked));
+            if shard.has(&LogName { writer: self, number }.path()).await? {
+                (count, step) = (number + 1, 2 * step);
+            } else {
+                lacked = number;
             }
-            last = Some(next);
         }
+        Ok(count.checked_sub(1).map(|number| LogName { writer: self, number }))
     }
 }
 
@@ -344,6 +347,22 @@ mod tests {
                 "events/000000000000-0000000000000000-000000000003-0000000000000010",
             ]
         );
+    }
+
+    /// Bug 544.
+    #[tokio::test]
+    async fn the_end_of_a_log_is_found_although_a_listing_lags() {
+        use crate::bucket::fake::{Fake, Weather};
+        let (store, writer) =
+            (Fake::new(0), Writer { number: 0, term: 1, nonce: 1, salvage: None });
+        let bucket = Bucket::open(&store.url, crate::Lane::Log).unwrap();
+        assert_eq!(writer.last(&bucket).await.unwrap(), None);
+        for name in (0..40).map(|number| LogName { writer, number }) {
+            store.state().weather =
+                if name.number == 9 { Weather::Fine } else { Weather::StaleLists };
+            bucket.put(&name.path(), "x".into()).await.unwrap();
+            assert_eq!(writer.last(&bucket).await.unwrap(), Some(name));
+        }
     }
 
     #[test]

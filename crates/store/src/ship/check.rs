@@ -64,7 +64,7 @@ pub struct Findings {
     /// Counts the gaps in the log. What was found before one says nothing of the log after it.
     era: u64,
     /// The objects that a restore would have read at the last look.
-    needed: Arc<BTreeSet<String>>,
+    needed: Arc<Needed>,
     own: Finding,
     neighbour: Option<Finding>,
     /// Set while a scrub cannot read some object, and tries it again and again.
@@ -78,6 +78,28 @@ pub struct Findings {
     pub damaged: BTreeSet<Segment>,
     /// The number of an earlier leader's writer that has begun after this leader's.
     outnumbered_by: Option<u64>,
+}
+
+#[derive(Default)]
+struct Needed {
+    /// Those of the log and the books.
+    names: BTreeSet<String>,
+    /// There may be years of these, so one look passes them to the next as they are.
+    segments: Arc<BTreeSet<Segment>>,
+}
+
+impl Needed {
+    fn all(&self) -> Vec<String> {
+        self.names.iter().cloned().chain(self.segments.iter().map(|it| it.path())).collect()
+    }
+
+    fn contains(&self, name: &str) -> bool {
+        self.names.contains(name) || segment_of(name).is_some_and(|it| self.segments.contains(&it))
+    }
+}
+
+fn segment_of(name: &str) -> Option<Segment> {
+    Segment::parse(name.strip_prefix("events/")?)
 }
 
 struct Finding {
@@ -150,7 +172,7 @@ impl Findings {
         (self.era, self.unread) = (self.era + 1, None);
     }
 
-    fn note_whole(&mut self, needed: BTreeSet<String>) {
+    fn note_whole(&mut self, needed: Needed) {
         (self.own, self.needed) = (Finding::new(now(), true), needed.into());
         (self.has_lost, self.repeated_loss) = (false, None);
     }
@@ -237,7 +259,7 @@ struct Search {
     /// The objects of the log from this tip's base to it. To learn them, it reads one of each earlier writer.
     log: Option<(Tip, Vec<String>)>,
     /// The segments that it has last found, and when to list them again.
-    segments: Option<(Instant, Vec<Segment>)>,
+    segments: Option<(Instant, Arc<BTreeSet<Segment>>)>,
     outnumbered_by: Option<u64>,
 }
 
@@ -249,7 +271,7 @@ impl Search {
         bucket: &Bucket,
         tip: Tip,
         forgotten: u64,
-    ) -> Result<BTreeSet<String>> {
+    ) -> Result<Needed> {
         let Tip { name, base } = tip;
         bucket.check_volume().await?;
         let mut needed = BTreeSet::from_iter(self.log(bucket, tip).await?);
@@ -272,11 +294,11 @@ impl Search {
         if self.segments.as_ref().is_none_or(|&(again_at, _)| again_at <= now()) {
             let all = Segment::list(bucket, forgotten).await?;
             let again_at = now() + PAUSE_PER_SEGMENT * all.len() as u32;
-            self.segments = Some((again_at, base.segments(bucket, &all, forgotten)?));
+            let chain = BTreeSet::from_iter(base.segments(bucket, &all, forgotten)?);
+            self.segments = Some((again_at, chain.into()));
         }
-        let segments = self.segments.iter().flat_map(|it| &it.1);
-        needed.extend(segments.filter(|it| it.last.number > forgotten).map(|it| it.path()));
-        Ok(needed)
+        let segments = self.segments.as_ref().map(|it| it.1.clone()).unwrap_or_default();
+        Ok(Needed { names: needed, segments })
     }
 
     async fn log(&mut self, bucket: &Bucket, tip: Tip) -> Result<Vec<String>> {
@@ -302,9 +324,10 @@ async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
             (findings.era, findings.needed.clone())
         };
         let Some(name) = rest.pop() else {
-            sleep(if needed.is_empty() || bytes == 0 { 4 * PAUSE } else { INTERVAL }).await;
+            sleep(if needed.names.is_empty() || bytes == 0 { 4 * PAUSE } else { INTERVAL }).await;
             // In a fixed order, leaders that change often would never reach the last.
-            (rest, bytes) = (Vec::from_iter(shared.lock().findings.needed.iter().cloned()), 0);
+            let needed = shared.lock().findings.needed.clone();
+            (rest, bytes) = (needed.all(), 0);
             rest.shuffle(&mut rand::rng());
             continue;
         };
@@ -317,7 +340,7 @@ async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
         bytes += result.as_ref().map_or(0, |it| it.bytes().max(SCRUBBED_BYTES_MIN));
         match (&mut shared.lock().findings, result) {
             (findings, Err(error)) if findings.era == era && error.is::<Unsound>() => {
-                findings.damaged.extend(name.strip_prefix("events/").and_then(Segment::parse));
+                findings.damaged.extend(segment_of(&name));
                 findings.note_error(job.home.shard, &error);
             }
             (findings, Err(error)) if findings.era == era => {
