@@ -83,11 +83,10 @@ impl Fake {
         tollgate_wire::StoreTarget { url: self.url.to_string(), public_key: None, id: None }
     }
 
-    /// Flips a bit of an object.
+    /// Flips a bit in each byte of an object.
     pub fn damage(&self, name: &str) {
         let mut state = self.state();
-        let mut bytes = state.objects[name].to_vec();
-        *bytes.last_mut().unwrap() ^= 1;
+        let bytes = Vec::from_iter(state.objects[name].iter().map(|it| it ^ 1));
         state.objects.insert(name.into(), bytes.into());
     }
 

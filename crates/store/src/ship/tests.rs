@@ -36,15 +36,24 @@ struct Shard {
     tail: VecDeque<Item>,
     /// What its leader ships, and where to.
     shipment: Option<(Arc<Shared>, StoreTarget)>,
+    base_after_bytes: u64,
     _folder: TempDir,
 }
 
 impl Shard {
-    fn new(shard: ShardId) -> Self {
+    fn new(shard: ShardId, base_after_bytes: u64) -> Self {
         let _folder = TempDir::new().unwrap();
         let archive = tollgate_storage::scratch_archive(_folder.path()).unwrap();
         let (books, applied) = (Books::new(shard, SHARDS), Position::default());
-        Self { books, archive, applied, tail: VecDeque::new(), shipment: None, _folder }
+        Self {
+            books,
+            archive,
+            applied,
+            tail: VecDeque::new(),
+            shipment: None,
+            base_after_bytes,
+            _folder,
+        }
     }
 
     fn mark(&self) -> Item {
@@ -81,7 +90,7 @@ impl Shard {
             led_index: self.applied.index,
             is_stranger: Box::new(|_, _| false),
             is_first_of_half: false,
-            base_after_bytes: 3_000,
+            base_after_bytes: self.base_after_bytes,
             events: self.archive.handle().reader(),
         };
         let shared = Arc::new(Shared::new(now(), self.mark(), &self.books));
@@ -127,7 +136,9 @@ impl Drop for Cluster {
 
 impl Cluster {
     fn new(seed: u64, retention_ms: Option<u64>) -> Self {
-        let (store, mut shards) = (Fake::new(seed), Vec::from_iter((0..SHARDS).map(Shard::new)));
+        // Frequent bases can hide a loss from a check, and rare ones leave it in the way of a restore.
+        let (store, base_after_bytes) = (Fake::new(seed), [3_000, u64::MAX][seed as usize % 2]);
+        let mut shards = Vec::from_iter((0..SHARDS).map(|it| Shard::new(it, base_after_bytes)));
         shards.iter_mut().for_each(|it| it.elect(store.target(), START_MS));
         Self { store, shards, at_ms: START_MS, retention_ms }
     }
@@ -198,6 +209,7 @@ async fn live_through_faults(seed: u64) {
     let dice = &mut StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::new(seed, dice.random_bool(0.5).then_some(200_000));
     cluster.await_current(&format!("seed {seed}")).await;
+    cluster.live(dice.random_range(0..300)).await;
     for round in 0..6 {
         let (weather, earlier) = (*WEATHERS.choose(dice).unwrap(), cluster.store.copy());
         cluster.store.state().weather = weather;
@@ -229,7 +241,7 @@ async fn live_through_faults(seed: u64) {
             }
             (3, Some(name)) => {
                 cluster.store.damage(&name);
-                (format!("damaged {name}"), 120)
+                (format!("damaged {name}"), 120 + (cluster.at_ms - START_MS) / 1_000)
             }
             _ => ("no mishap".into(), 0),
         };
