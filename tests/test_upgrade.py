@@ -313,3 +313,20 @@ def test_each_change_of_the_successor_would_be_noticed_if_it_did_not_wait(
             return complaint in old.logs(machines)
 
         wait_until(f"a log says {complaint!r}", is_noticed)
+
+
+@pytest.mark.xdist_group(LAST_RELEASE)
+def test_both_releases_ship_to_one_store_and_read_it(tmp_path):
+    store = [f"file://{tmp_path}/store", "--store-key=store.key"]
+    with founded(tmp_path, (build(LAST_RELEASE), BINARY)) as (old, new, _):
+        old.run("store", "attach", *store)
+        for machine in old.machines:
+            new.restart(machine)
+            new.wait_until_healthy()
+            # The last release could not read a store's ID, so the books get none yet.
+            assert new.report("store", "attach", *store)["shards"][0]["id"] is None
+            old.run("store", "fetch", *store, f"fetched-{machine}")
+        new.run("upgrade", "finalize")
+        assert new.report("store", "attach", *store)["shards"][0]["id"]
+        new.run("store", "fetch", *store, "fetched")
+        assert_whole(new)
