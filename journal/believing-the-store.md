@@ -14,7 +14,9 @@
 
 Watching the next shard makes a ring. If the machines have two stores at one URL, some leader's neighbour is in the other. It cannot tell that from a neighbour that is down, so it says both. The marker's ID covers what the ring cannot: one shard, or all leaders on one machine.
 
-The seeded test found one more way to be wrong, at seed 281. After an outage, a deposed leader can take a higher writer's number than its successor, and a restore then sees two histories. The successor now goes on under a higher number, if its books know that leader. That mends a running cluster within 10 s. The reader still goes by numbers, which is bug 550.
+The seeded test found two more ways to be wrong. A new leader checked only the events that its own books remembered, while its predecessor's base needed older ones. So a base now records what it has forgotten.
+
+The other is about writers' numbers. After an outage, a deposed leader can take a higher writer's number than its successor, and a restore then sees two histories. The successor now goes on under a higher number, if its books know that leader. That mends a running cluster within 10 s. The reader still goes by numbers, which is bug 550.
 
 ## What may be forgotten
 

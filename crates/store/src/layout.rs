@@ -201,6 +201,9 @@ pub struct Base {
     pub parts: u32,
     pub bytes: u64,
     pub last_event: EventId,
+    /// The last event that they have forgotten. `fc1cbfc0` does not write it, and ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forgotten: Option<u64>,
 }
 
 impl Base {

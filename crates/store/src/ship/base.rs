@@ -88,8 +88,8 @@ impl Task<'_> {
             stored =
                 self.ship_segment(stored, books.last_event(), books.horizon().forgotten()).await?;
         }
-        self.shared.lock().findings.note_books(position, books.horizon().forgotten());
-        let mut base = Base { position, log, parts: 0, bytes: 0, last_event: stored };
+        let forgotten = Some(books.horizon().forgotten());
+        let mut base = Base { position, log, parts: 0, bytes: 0, last_event: stored, forgotten };
         let mut body = Vec::new();
         for number in 0..PAGES {
             object::push_item(&mut body, &books.page(number));

@@ -10,7 +10,7 @@
 //! Only "not found" or a wrong hash is a loss, after which the leader ships a new base. Any other error is a doubt.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     mem,
     sync::Arc,
     time::{Duration, Instant},
@@ -20,7 +20,6 @@ use anyhow::{Result, ensure};
 use rand::seq::SliceRandom;
 use serde::de::IgnoredAny;
 use tokio::time::sleep;
-use tollgate_consensus::Position;
 use tollgate_ledger::ShardId;
 
 use super::{log::Job, now, queue::Shared};
@@ -59,8 +58,6 @@ pub struct Tip {
 /// What the check is told by the tasks that write, and what it has found.
 pub struct Findings {
     pub tip: Option<Tip>,
-    /// The last event that each of this leader's latest bases had forgotten.
-    forgotten_by: VecDeque<(Position, u64)>,
     /// Counts the gaps in the log. What was found before one says nothing of the log after it.
     era: u64,
     /// The objects that a restore would have read at the last look.
@@ -131,7 +128,6 @@ impl Findings {
     pub fn new(now: Instant) -> Self {
         Self {
             tip: None,
-            forgotten_by: VecDeque::new(),
             era: 0,
             needed: Arc::default(),
             own: Finding::new(now, false),
@@ -152,12 +148,6 @@ impl Findings {
             .chain(&self.unread)
             .chain(&self.neighbour)
             .find_map(|it| it.doubt(now))
-    }
-
-    /// The books at `position` are about to be shipped.
-    pub fn note_books(&mut self, position: Position, forgotten: u64) {
-        self.forgotten_by.truncate(2);
-        self.forgotten_by.push_front((position, forgotten));
     }
 
     /// Says whether the log needs a gap because something is lost, and above which number its writer must go on.
@@ -216,16 +206,14 @@ async fn find(job: &Job, shared: &Shared, bucket: &Bucket) {
     loop {
         let (tip, era, forgotten) = {
             let state = shared.lock();
-            let Findings { tip, era, is_lost, ref forgotten_by, .. } = state.findings;
-            let tip = tip.filter(|_| !is_lost);
-            // Of another leader's base, it knows only that it has forgotten no more than the books have.
-            let known = forgotten_by.iter().find(|it| Some(it.0) == tip.map(|it| it.base.position));
-            (tip, era, known.map_or(state.forgotten, |it| it.1))
+            let Findings { tip, era, is_lost, .. } = state.findings;
+            (tip.filter(|_| !is_lost), era, state.forgotten)
         };
         let Some(tip) = tip else {
             sleep(PAUSE / 2).await;
             continue;
         };
+        let forgotten = tip.base.forgotten.unwrap_or(forgotten);
         if search.era != era {
             search = Search { era, ..Search::default() };
         }

@@ -153,7 +153,10 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
         state.findings.tip = tip.map(|((name, _), &base)| check::Tip { name, base });
         state.based_at = if was_restorable { state.based_at } else { Some(super::now()) };
         state.behind_since = state.behind_since.filter(|_| !state.is_restorable);
-        if !state.has_ended && bases.is_empty() && chain.needs_base(job.base_after_bytes) {
+        if !state.has_ended
+            && bases.is_empty()
+            && chain.needs_base(job.base_after_bytes, state.forgotten)
+        {
             state.next = Some(chain.next);
             let base = base::ship(job.clone(), shared.clone());
             state.base_task = Some(bases.spawn_on(base, &Lane::Bulk.handle()));
@@ -271,10 +274,12 @@ impl Chain {
         }
     }
 
-    fn needs_base(&self, after_bytes: u64) -> bool {
+    fn needs_base(&self, after_bytes: u64, forgotten: u64) -> bool {
         let Footing { bases, objects, bytes, .. } = &self.footing;
         let is_old =
             |it: &Base| *objects >= OBJECTS_PER_BASE_MAX || *bytes >= after_bytes.max(it.bytes);
-        self.new_base.is_none() && bases.last().is_none_or(is_old)
+        // A check could not tell which events such a base needs.
+        let is_vague = |it: &Base| it.forgotten.is_none() && forgotten > 0;
+        self.new_base.is_none() && bases.last().is_none_or(|it| is_old(it) || is_vague(it))
     }
 }

@@ -197,7 +197,8 @@ impl Cluster {
 #[tokio::test(start_paused = true)]
 async fn a_store_is_current_only_if_it_can_be_restored_and_always_gets_there() {
     let seeds = std::env::var("STORE_SEEDS").map_or(12, |it| it.parse().unwrap());
-    for seed in 0..seeds {
+    // In the last, a new leader's base needs events that the books have since forgotten.
+    for seed in (0..seeds).chain([59]) {
         live_through_faults(seed).await;
     }
     two_stores_at_one_url_are_not_current().await;
