@@ -10,7 +10,7 @@ import httpx
 import pytest
 from conftest import BINARY
 from released.cluster import LAST_RELEASE, PATIENCE_S, build, wait_until
-from released.fleet import SHARDS, SUBNET, Fleet, paying_over_http, repeating
+from released.fleet import SUBNET, Fleet, paying_over_http, repeating
 from released.record import ask
 from test_released import stored_bytes
 
