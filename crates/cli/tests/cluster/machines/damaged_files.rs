@@ -21,7 +21,7 @@ async fn flipped_bits_in_a_machines_own_files_are_repaired() {
 
     site.stop("a", Signal::TERM).await;
     flip("machine", "");
-    copies.iter().for_each(|name| flip(name, "first_version = 1"));
+    copies.iter().for_each(|name| flip(name, "first_version = 2"));
     site.up("a", "");
     site.healthy().await;
     assert!(are_sound().await);
@@ -30,14 +30,14 @@ async fn flipped_bits_in_a_machines_own_files_are_repaired() {
     // A disk's damage leaves the file's time as it was.
     let (copy, rotten) = (folder.join(copies[0]), folder.join("rotten"));
     fs::copy(&copy, &rotten).unwrap();
-    flip("rotten", "first_version = 1");
+    flip("rotten", "first_version = 2");
     let time = copy.metadata().unwrap().modified().unwrap();
     fs::File::open(&rotten).unwrap().set_modified(time).unwrap();
     fs::rename(rotten, copy).unwrap();
     until(are_sound, |&are_sound| are_sound).await;
 
     // A server that crashes is not started with a damaged copy.
-    flip(copies[0], "first_version = 1");
+    flip(copies[0], "first_version = 2");
     let is_server = |(_, line): &(u32, String)| line.contains("server --machine a");
     let (server, _) = processes_in(site.scratch.path()).into_iter().find(is_server).unwrap();
     kill_process(Pid::from_raw(server as i32).unwrap(), Signal::KILL).unwrap();
