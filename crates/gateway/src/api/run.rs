@@ -166,12 +166,15 @@ impl RunRow {
 
 impl Run {
     pub(crate) fn new(id: RunId, report: &Report, is_dry_run: bool) -> Self {
+        let is_paid_now =
+            |row: &RowReport| row.state.is_paid() && !matches!(row.state, RowState::Earlier(_));
+        let has_paid = report.rows.iter().any(is_paid_now);
         let (status, advice) = match &report.stop {
             None if report.is_paid() => (RunStatus::Completed, ""),
             None if is_dry_run => (RunStatus::Ready, ""),
             None | Some(Stop::Contended | Stop::Failed(_)) => (RunStatus::Incomplete, ""),
             Some(Stop::Unpayable | Stop::Unfunded { .. } | Stop::Barred) => {
-                (RunStatus::Declined, "")
+                (if has_paid { RunStatus::Incomplete } else { RunStatus::Declined }, "")
             }
             Some(Stop::PaidRowDiffers | Stop::KeysTaken) => (RunStatus::Conflict, ""),
             Some(Stop::NothingToAmend) => (RunStatus::Conflict, "; check `name` and `owner`"),
@@ -193,5 +196,29 @@ impl Run {
             rows,
             missing,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Amount, Kind, Reason, Status, Transfer};
+
+    use super::*;
+
+    /// Bug 578.
+    #[test]
+    fn a_run_that_runs_out_of_money_is_declined_only_if_this_request_has_paid_nobody() {
+        let [payer, payee] = ["1", "2"].map(|it| it.parse().unwrap());
+        let payment = Transfer::new("1:jan".parse().unwrap(), Kind::Payment(payee), Amount(5));
+        let status = |first: RowState| {
+            let rows = [first, RowState::Due]
+                .map(|state| RowReport { payment: payment.clone(), state })
+                .into();
+            let stop = Stop::Unfunded { payer, sum: Amount(5), reason: Reason::InsufficientFunds };
+            let report = Report { revision: 1, rows, missing: Vec::new(), stop: Some(stop) };
+            Run::new(RunId { owner: None, name: "jan".parse().unwrap() }, &report, false).status
+        };
+        assert_eq!(status(RowState::Earlier(Status::Completed)), RunStatus::Declined);
+        assert_eq!(status(RowState::Sent(Status::Completed)), RunStatus::Incomplete);
     }
 }
