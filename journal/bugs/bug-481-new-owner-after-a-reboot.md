@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Machines reboot, and their folders get a `chown -R`, a `chmod -R` or a new SELinux label before the servers start. Every disk then counts as a copy, and the shards wait with `doubted_majority`. Nothing is lost.
+**How it shows.** Machines reboot, and their folders have had a `chown -R`, a `chmod -R` or a new SELinux label since the servers last started. Every disk then counts as a copy, and the shards wait with `doubted_majority`. Nothing is lost.
 
 **Cause.** The reboot has taken the mark. What is left are files with their old inodes and times of writing, and a new time of change. `restic restore` and `cp -a` leave exactly that.
 

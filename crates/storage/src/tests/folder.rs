@@ -148,6 +148,25 @@ fn a_new_owner_is_not_taken_for_a_copy() {
     assert_eq!(disk_after(&dir, NEW_OWNER), Disk::Intact, "it counts as a copy");
 }
 
+/// The same known issue.
+#[test]
+#[should_panic(expected = "it counts as a copy")]
+fn nor_are_new_times() {
+    let (_root, dir) = used_folder();
+    assert_eq!(disk_after(&dir, "touch 0.0/log-*"), Disk::Intact, "it counts as a copy");
+}
+
+/// A known issue (bug 589). `rsync --checksum --inplace` writes only to the file that differs.
+#[test]
+#[should_panic(expected = "it passes as current")]
+fn old_bytes_in_the_active_segment_alone_show() {
+    let (_root, dir) = used_folder();
+    shell(dir.parent().unwrap(), "cp -a 0.0 copy");
+    open(&dir).log.append(&write([entry(11, 100)])).unwrap();
+    let restore = "dd status=none conv=notrunc if=copy/log-00000001 of=0.0/log-00000001";
+    assert_ne!(disk_after(&dir, restore), Disk::Intact, "it passes as current");
+}
+
 /// Bug 535. `restic restore` writes over each file, and then sets its times back.
 #[test]
 fn a_copy_that_truncates_nothing_shows() {
