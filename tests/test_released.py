@@ -8,7 +8,7 @@ import pytest
 from conftest import BINARY
 from released.cluster import LAST_RELEASE, Cluster, build, wait_until
 from released.payrolls import FUNDS
-from released.record import Record, assert_same, check
+from released.record import UNOPENED, Record, assert_same, check
 from released.save import BACKUPS, FOLDERS, PAYROLLS, RECORD, unpack
 from released.version_19 import STORE
 from released.write import INIT, rows
@@ -201,6 +201,10 @@ def test_a_saved_store_is_restored_with_the_history_that_only_it_has(tmp_path):
         # A restored cluster has another history and other tickets.
         record.reads = {path: it for path, it in record.reads.items() if "?" not in path}
         record.streams = [stream for stream in record.streams if stream["cursor"] == "start"]
+        # The marks with which the record ends came after the restore's moment, and get new numbers.
+        for stream in record.streams:
+            while stream["events"][-1].get("from") in UNOPENED:
+                stream["events"].pop()
         check(cluster, record)
 
 

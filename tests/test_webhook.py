@@ -241,85 +241,115 @@ def credited(receiver):
     return sum(it["data"]["amount"] for it in once.values())
 
 
-@pytest.mark.parametrize("folder", ["same", "new"])
-@pytest.mark.parametrize("doubles", [False, True], ids=["", "across a doubling"])
-def test_each_payment_counts_once_after_a_restore(folder, doubles, receiver, start, tmp_path):
-    """Each amount is a power of two, and stands for one kind of event."""
+def access(folder):
+    return {
+        "TOLLGATE_URL": f"https://{SUBNET}.1:18400",
+        "TOLLGATE_CA": f"{folder}/secrets/ca.pem",
+        "TOLLGATE_TOKEN": (folder / "secrets/root.token").read_text().strip(),
+    }
 
-    def deliver(name, folder):
-        access = {
-            "TOLLGATE_URL": f"https://{SUBNET}.1:18400",
-            "TOLLGATE_CA": f"{name}/secrets/ca.pem",
-            "TOLLGATE_TOKEN": (tmp_path / name / "secrets/root.token").read_text().strip(),
-        }
-        words = "--types=any_credit", "--from-start", f"--dir={folder}"
-        return start(receiver.url, *words, **access)
 
-    def pay(fleet, *amounts):
-        for amount in amounts:
-            fleet.run(
-                "transfer",
-                "--from=2",
-                f"--to={3 + amount % 3}",
-                f"--amount={amount}",
-                f"--key={amount}",
-            )
+def found_alone(fleet, *flags):
+    fleet.init(*flags, names="a")
+    fleet.up("--found")
+    fleet.wait_until_healthy()
+    fleet.run("wallet", "open", "2-6")
+    fleet.run("issue", "--to=2", "--amount=1024", "--key=funds")
 
-    for name in ["lost", "restored"]:
-        (tmp_path / name).mkdir()
-    with Fleet(BINARY, tmp_path / "lost") as fleet:
-        fleet.init("--shards=2", names="a")
-        fleet.up("--found")
-        fleet.wait_until_healthy()
-        fleet.run("wallet", "open", "2-5")
-        fleet.run("issue", "--to=2", "--amount=1024", "--key=funds")
-        webhook = deliver("lost", "same")
-        pay(fleet, 1, 2)
-        fleet.run("backup", "../backup")
-        if doubles:
-            fleet.run("reshard")
-        pay(fleet, 4, 8, 16)
-        until(lambda: credited(receiver) == 1024 + 31)
-        webhook.terminate()
-        webhook.wait()
-        pay(fleet, 32, 64)
-        fleet.run("export", "../export")
-    before = len(receiver.accepted)
-    with Fleet(BINARY, tmp_path / "restored") as fleet:
+
+def pay_each(fleet, *amounts):
+    """Each amount is a power of two, so that a sum tells which were counted."""
+    for amount in amounts:
+        payee = 3 + amount.bit_length() % 4
+        fleet.run("transfer", "--from=2", f"--to={payee}", f"--amount={amount}", f"--key={amount}")
+
+
+@contextmanager
+def restored(folder):
+    folder.mkdir()
+    with Fleet(BINARY, folder) as fleet:
         fleet.init("--restore=../backup", names="a")
         fleet.run("restore", "../backup", "--machine=a", "--dir=a")
         fleet.up()
         fleet.wait_until_healthy()
         fleet.run("recover", "../export")
         fleet.run("set", "--reset", "recovering")
-        pay(fleet, 128)
-        deliver("restored", folder)
-        recovered = {4, 8, 16, 32, 64, 128}
-        expected = recovered if folder == "same" else recovered | {1, 2, 1024}
-        until(lambda: set(receiver.amounts()[before:]) >= expected)
-        assert set(receiver.amounts()[before:]) == expected
-        assert credited(receiver) == 1024 + 255
+        yield fleet
 
 
-def test_an_event_that_the_last_release_had_sent_keeps_its_id(receiver, start, tmp_path):
-    with Fleet(build(LAST_RELEASE), tmp_path) as fleet:
-        fleet.init("--shards=1", names="a")
-        fleet.up("--found")
-        fleet.wait_until_healthy()
-        access = {
-            "TOLLGATE_URL": f"https://{SUBNET}.1:18400",
-            "TOLLGATE_CA": "secrets/ca.pem",
-            "TOLLGATE_TOKEN": fleet.run("token", "create", "hook", "--scopes=read").strip(),
-        }
-        receiver.answer = lambda _: None
-        for program in [fleet.binary, BINARY, BINARY]:
-            attempts = len(receiver.attempts)
-            webhook = start(receiver.url, "--types=any_credit", program=program, **access)
-            fleet.run("wallet", "open", "1")
-            fleet.run("issue", "--to=1", "--amount=5", "--key=funds")
-            until(lambda attempts=attempts: len(receiver.attempts) > attempts)
-            crash(webhook)
-    assert len({id for _, id, _ in receiver.attempts}) == 1
+@pytest.mark.parametrize("folder", ["same", "new"])
+@pytest.mark.parametrize("doubles", ["never", "before the backup", "after it"])
+def test_each_payment_counts_once_after_a_restore(folder, doubles, receiver, start, tmp_path):
+    def deliver(fleet, folder):
+        words = "--types=any_credit", "--from-start", f"--dir={folder}"
+        return start(receiver.url, *words, **access(fleet.folder))
+
+    (tmp_path / "lost").mkdir()
+    with Fleet(BINARY, tmp_path / "lost") as fleet:
+        found_alone(fleet, "--shards=2")
+        webhook = deliver(fleet, "same")
+        pay_each(fleet, 1)
+        fleet.run("reshard", f"--shards={4 if doubles == 'before the backup' else 2}")
+        pay_each(fleet, 2)
+        fleet.run("backup", "../backup")
+        fleet.run("reshard", f"--shards={2 if doubles == 'never' else 4}")
+        pay_each(fleet, 4, 8, 16)
+        until(lambda: credited(receiver) == 1024 + 31)
+        webhook.terminate()
+        webhook.wait()
+        pay_each(fleet, 32, 64)
+        fleet.run("export", "../export")
+    expected = {4, 8, 16, 32, 64, 128} | (set() if folder == "same" else {1, 2, 1024})
+    for name in ["restored", "restored again"]:
+        before = len(receiver.accepted)
+        with restored(tmp_path / name) as fleet:
+            pay_each(fleet, 128)
+            webhook = deliver(fleet, folder if folder == "same" else f"{name} hook")
+            until(lambda before=before: set(receiver.amounts()[before:]) >= expected)
+            webhook.terminate()
+            webhook.wait()
+            assert set(receiver.amounts()[before:]) == expected
+            assert credited(receiver) == 1024 + 255
+
+
+def test_a_shard_keeps_its_halves_through_a_restore(receiver, start, tmp_path):
+    words = receiver.url, "--types=any_credit", "--from-start", "--shard=0"
+    with Fleet(BINARY, tmp_path) as fleet:
+        found_alone(fleet, "--shards=1")
+        webhook = start(*words, **access(tmp_path))
+        until(lambda: credited(receiver) == 1024)
+        crash(webhook)
+        fleet.run("reshard")
+        pay_each(fleet, 1, 2)
+        fleet.run("backup", "backup")
+        fleet.run("export", "export")
+    with restored(tmp_path / "restored") as fleet:
+        pay_each(fleet, 4, 8)
+        start(*words, **access(fleet.folder))
+        until(lambda: credited(receiver) == 1024 + 15)
+
+
+def test_an_event_from_before_version_20_keeps_its_id(receiver, start, tmp_path):
+    def deliver(program, count):
+        """A new folder delivers all that there is."""
+        before, folder = len(receiver.accepted), f"--dir={time.time_ns()}"
+        words = receiver.url, "--types=any_credit", "--from-start", folder
+        webhook = start(*words, program=program, **access(tmp_path))
+        until(lambda: len(receiver.accepted) == before + count)
+        crash(webhook)
+
+    with Fleet(build(LAST_RELEASE), tmp_path) as old:
+        found_alone(old, "--shards=1")
+        deliver(BINARY, 1)
+        new = old.by(BINARY)
+        new.restart("a")
+        pay_each(new, 1)
+        deliver(BINARY, 2)
+        deliver(old.binary, 2)
+        new.run("upgrade", "finalize", "--cut-off-clients")
+        pay_each(new, 2)
+        deliver(BINARY, 3)
+    assert credited(receiver) == 1024 + 3
 
 
 def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tmp_path):
