@@ -13,9 +13,19 @@
 - The webhook keeps its folder, and goes on from its cursor or the backup's end, whichever is earlier. To deliver everything again would not have been enough, since receivers remember IDs for days, and not for years.
 - A backup from before a doubling turns a payment between the halves into one step. That step has the ID of the credit, or for the payer's own webhook that of the debit.
 
-**Cost.** IDs have a new form. A folder of an earlier release keeps the old form until a minute after the upgrade, or a request that was under way would count twice.
+**What the first fix got wrong.** An independent tester of it (a model) found five flaws:
 
-**What is left.** Recovered events that were first delivered under the old form get new IDs. So do recovered freezes, bounds, openings, closings and runs' records, which can happen again, and move no money.
+| flaw | now |
+|---|---|
+| Each folder noted the time until which it gave the old IDs. So a new folder, or going back to the old program, counted payments twice | The books record their last event from before version 20, and every webhook changes its IDs there |
+| A `--shard` from before a doubling lost its upper half after a restore | The folder keeps the cursor's number of shards |
+| A second restore from one backup delivered all history | The folder keeps its places in the lost clusters |
+| A whole refund that came back had two `counted` events with one ID | The ID says whether it is the return |
+| An upper half's `--wallet` repeated history from before the backup | The same as the second |
+
+**Cost.** IDs have a new form from version 20, and the books a new section. Until then, a webhook asks for a status with each page.
+
+**What is left.** Events from before version 20 get other IDs on a restored cluster. The same folder skips those that the backup has, but not recovered ones. Recovered freezes, bounds, openings, closings and runs' records get new IDs too, since they can happen again. They move no money.
 After a restore across a doubling, a receiver that adds up the debits of all wallets can count one twice, if it had got the debit and not yet the credit.
 
-**Tests.** `test_each_payment_counts_once_after_a_restore` and `test_an_event_that_the_last_release_had_sent_keeps_its_id`.
+**Tests.** `test_each_payment_counts_once_after_a_restore`, `test_a_shard_keeps_its_halves_through_a_restore`, `test_an_event_from_before_version_20_keeps_its_id` and `a_whole_refund_that_comes_back_is_counted_under_two_ids`.

@@ -71,8 +71,9 @@ impl StreamCursor {
         let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| empty.sum(body) == **sum)?;
         let ((first, events, guessed_at_ms), doubled) = decode(body)?;
         let (shards, halves) = doubled.unwrap_or((empty.shards, BTreeMap::new()));
-        let is_possible = shards.is_multiple_of(empty.founding_shards)
-            && (shards / empty.founding_shards).is_power_of_two();
+        // A restored cluster is founded with its backup's shards, and a cursor may be older than those.
+        let (few, many) = (shards.min(empty.founding_shards), shards.max(empty.founding_shards));
+        let is_possible = few > 0 && many.is_multiple_of(few) && (many / few).is_power_of_two();
         is_possible.then_some(Self { shards, first, events, halves, guessed_at_ms, ..empty })
     }
 

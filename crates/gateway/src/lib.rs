@@ -68,9 +68,8 @@ mod woken;
 pub mod events {
     pub use crate::{
         cursor::{START, StreamCursor},
-        feed::{FeedUpdate, Feeds, Follower, Legend},
+        feed::{FeedUpdate, Feeds, Follower, Legend, beginning},
         selection::{Selection, Types},
-        time::unix_ms,
     };
 }
 

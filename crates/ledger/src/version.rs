@@ -93,6 +93,11 @@ impl Books {
         self.front.stage
     }
 
+    /// The last event from before version 20, once that is active. Webhooks give later ones another kind of ID.
+    pub fn last_event_of_19(&self) -> Option<u64> {
+        (self.version() >= VERSION_20).then_some(self.front.last_event_of_19)
+    }
+
     pub(crate) fn upgrade(&mut self, to: Stage) -> Result<(), Breach> {
         if to.active > to.accepted {
             return Err(Breach("an active version that is not accepted"));
@@ -103,6 +108,9 @@ impl Books {
             self.front.has_uncounted_freezes = self.wallet_count() > 0;
             self.front.has_uncounted_refunds = self.horizon().at_ms() > 0;
             self.front.has_uncounted_closings = self.wallet_count() > 0;
+        }
+        if self.version() < VERSION_20 && to.active >= VERSION_20 {
+            self.front.last_event_of_19 = self.last_event();
         }
         let Stage { accepted, active } = &mut self.front.stage;
         (*accepted, *active) = (to.accepted.max(*accepted), to.active.max(*active));

@@ -38,9 +38,14 @@ impl Versioning {
         self.misfit.map(|stage| Trouble::WrongVersion { speaks: self.speaks, stage })
     }
 
-    pub fn status(self) -> VersionStatus {
+    pub fn status(self, books: &Books) -> VersionStatus {
         let Versioning { speaks, announced, .. } = self;
-        VersionStatus { speaks, stage: announced, older_clients: Vec::new() }
+        VersionStatus {
+            speaks,
+            stage: announced,
+            older_clients: Vec::new(),
+            last_event_of_19: books.last_event_of_19(),
+        }
     }
 
     /// The op with which the first leader of a new or restored shard begins. No shard has to wait for

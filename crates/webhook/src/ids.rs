@@ -2,15 +2,17 @@
 //!
 //! A restored cluster gives recovered events new numbers and times. So the ID of a transfer's step comes from
 //! what happened, and from the ledger, which is the same before and after a restore.
+//!
+//! Events from before version 20 keep the IDs that earlier releases gave them, since those may have been delivered.
 
-use tollgate_ledger::{Event, Fact, Nonce, ShardId, Step, Transfer, WalletId};
+use tollgate_ledger::{Event, Fact, Nonce, ShardId, Step, Tally, Transfer, WalletId};
 use tollgate_wire::{Cluster, Cursor};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What tells one event from all others.
 pub enum Identity {
     Lasting(String),
-    /// Of an event that an earlier release may have delivered: its shard, its number and its mark.
+    /// Of an event from before version 20: its shard, its number and its mark.
     Earlier(ShardId, u64, (u64, Nonce)),
 }
 
@@ -21,25 +23,28 @@ pub struct Naming {
     is_restored: bool,
     /// Payer and payee see one event under two names.
     reader: Option<WalletId>,
-    /// Events up to this time keep the IDs that an earlier release gave them.
-    earlier_until_ms: Option<u64>,
 }
 
 impl Naming {
-    pub fn new(cluster: &Cluster, reader: Option<WalletId>, earlier_until_ms: Option<u64>) -> Self {
+    pub fn new(cluster: &Cluster, reader: Option<WalletId>) -> Self {
         Self {
             cluster: cluster.id.clone(),
             ledger: Cluster::ledger_of(&cluster.id),
             is_restored: cluster.restored_from.is_some(),
             reader,
-            earlier_until_ms,
         }
     }
 
-    /// The identity of the event at `place` on `shard`.
-    pub fn identify(&self, shard: ShardId, place: Cursor, event: &Event) -> Identity {
+    /// The identity of the event at `place` on `shard`, whose events through `last_of_19` are from before version 20.
+    pub fn identify(
+        &self,
+        shard: ShardId,
+        place: Cursor,
+        event: &Event,
+        last_of_19: u64,
+    ) -> Identity {
         let Event { at_ms, fact, .. } = event;
-        if self.earlier_until_ms.is_some_and(|until_ms| *at_ms <= until_ms) {
+        if place.event <= last_of_19 {
             let subject_hash = || xxh3_64(subject(fact).as_bytes()) as Nonce;
             let mark =
                 if self.is_restored { (*at_ms, subject_hash()) } else { (place.term, place.nonce) };
@@ -66,7 +71,7 @@ impl Naming {
             transfer.payee().map_or(0, WalletId::get),
             transfer.amount.0,
             // A refund that comes back is counted a second time.
-            step.tally().map_or(0, |tally| tally.refundable.0),
+            (step.tally() == Some(Tally::CLOSED)).into(),
         ];
         format!("{name} {numbers:?} {}", transfer.id)
     }

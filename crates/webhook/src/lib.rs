@@ -11,6 +11,7 @@ mod progress;
 mod receiver;
 mod restored;
 mod signature;
+mod upgrade;
 
 use std::{
     num::NonZeroU16,
@@ -37,8 +38,9 @@ use tollgate_ledger::{ShardId, WalletId};
 use crate::{
     ids::Naming,
     message::{Composer, Message},
-    progress::{Found, Progress},
+    progress::Progress,
     receiver::Delivery,
+    upgrade::Upgrade,
 };
 
 /// After a crash, what was delivered in about this long is delivered again.
@@ -93,26 +95,23 @@ pub async fn run(
         .with_context(|| format!("cannot use the folder {}", dir.display()))?;
     let select =
         |cursor: &str| Selection::new(client, wallet, shard, Some(cursor)).map_err(explain);
-    match progress.found() {
-        Found::Nothing => {}
-        Found::Cursor(cursor) => selection = select(cursor)?,
-        Found::LostCursor(lost) => {
-            let opened = select(START)?.open(client, &Feeds::default()).await;
-            let (mut cursor, _) = opened.map_err(explain)?;
-            restored::go_on(client, &mut cursor, lost, shard.is_some()).await?;
-            selection = select(&cursor.text())?;
-        }
+    if let Some(cursor) = progress.cursor() {
+        selection = select(cursor)?;
+    } else if !progress.lost().is_empty() {
+        let cursor = restored::go_on(client, progress.lost(), wallet, shard).await?;
+        selection = select(&cursor.text())?;
     }
     let (cursor, followers) = selection.open(client, &Feeds::default()).await.map_err(explain)?;
     // Otherwise a crash before the first delivery would move the beginning.
-    progress.save(cursor.text())?;
+    progress.save(&cursor)?;
     tracing::info!("delivering events, and keeping the cursor in {}", dir.display());
 
-    let naming = Naming::new(&client.cluster(), wallet, progress.earlier_until_ms());
+    let naming = Naming::new(&client.cluster(), wallet);
     let is_filtered = selection.is_filtered(&types);
     let composer = Composer { naming, is_filtered, wallet, types, batch };
     let (delivered, batch_limit) = (Mutex::new(cursor), AtomicUsize::new(usize::MAX));
-    let webhook = Arc::new(Webhook { receiver, composer, delivered, batch_limit });
+    let webhook =
+        Arc::new(Webhook { client: client.clone(), receiver, composer, delivered, batch_limit });
     let mut shards: JoinSet<_> =
         followers.into_iter().map(|it| webhook.clone().follow(it)).collect();
     shards.spawn(follow_moves(client.clone()));
@@ -129,8 +128,8 @@ pub async fn run(
                 Err(error) => Some(Err(error)),
             },
         };
-        let cursor = webhook.delivered().text();
-        progress.save(cursor)?;
+        let cursor = webhook.delivered().clone();
+        progress.save(&cursor)?;
         if let Some(end) = end {
             return end;
         }
@@ -157,6 +156,7 @@ async fn follow_moves(client: Client) -> Result<Vec<Follower>> {
 }
 
 struct Webhook {
+    client: Client,
     receiver: Receiver,
     composer: Composer,
     delivered: Mutex<StreamCursor>,
@@ -193,11 +193,13 @@ impl Webhook {
 
     /// Delivers until the shards are doubled, and then gives the followers that go on.
     async fn follow(self: Arc<Self>, mut follower: Follower) -> Result<Vec<Follower>> {
+        let mut upgrade = Upgrade::default();
         loop {
             let (page, update) = follower.next_page().await;
             let shard = follower.shard();
             let after = self.delivered().place(shard);
-            for message in self.composer.compose(after, page, &follower.legend) {
+            let last_of_19 = upgrade.last_event_of_19(&self.client, shard, &page).await?;
+            for message in self.composer.compose(after, page, &follower.legend, last_of_19) {
                 self.deliver(shard, message).await?;
             }
             match update {

@@ -74,12 +74,13 @@ impl Composer {
         mut cursor: Cursor,
         page: Vec<FeedItem>,
         legend: &Legend,
+        last_of_19: u64,
     ) -> Vec<Message> {
         let select = |item| {
             let FeedItem::Event(number, event) = item else { return None };
             cursor.pass(number, &event);
             let place = legend.place(number, &event);
-            let identity = self.naming.identify(place.shard, cursor, &event);
+            let identity = self.naming.identify(place.shard, cursor, &event, last_of_19);
             let data = self.select(place, event.fact)?;
             Some(Selected { data, at_ms: event.at_ms, identity, through: cursor })
         };
@@ -138,7 +139,7 @@ mod tests {
         let machine = "{ name = 'a', host = 'a', zone = 'a', gateway_port = 1 }";
         let shard = "{ seats = [{ machine = 'a', port = 2 }] }";
         let file = format!("id = 'ours'\nrevision = 1\nmachines = [{machine}]\nshards = [{shard}]");
-        Naming::new(&file.parse().unwrap(), None, None)
+        Naming::new(&file.parse().unwrap(), None)
     }
 
     /// Bug 363. A page that begins after a backup's `term` event has a cursor without that term.
@@ -153,13 +154,35 @@ mod tests {
                 (1..).zip(facts.clone()).map(|(number, it)| FeedItem::Event(number, event(it)));
             let cursor = Cursor { event: after, ..Cursor::default() };
             let page = all.skip(after as usize).collect();
-            composer.compose(cursor, page, &Legend::default()).pop().unwrap()
+            composer.compose(cursor, page, &Legend::default(), 0).pop().unwrap()
         };
         let id = last_message(0, None).id;
         assert_eq!(last_message(1, None).id, id);
         let batch = last_message(0, NonZeroU16::new(2)).body;
         let batch: serde_json::Value = serde_json::from_slice(&batch).unwrap();
         assert_eq!(batch["data"][1]["event_id"], id);
+    }
+
+    #[test]
+    fn a_whole_refund_that_comes_back_is_counted_under_two_ids() {
+        use tollgate_ledger::{Amount, Event, Kind, Step, Tally, Transfer};
+
+        let payment = Kind::Payment("1".parse().unwrap());
+        let transfer = Transfer::new("2:refund".parse().unwrap(), payment, Amount(5));
+        let tallies = [Tally::new(Amount(5)).then(Amount(5)).unwrap(), Tally::CLOSED];
+        let [counted, returned] = tallies.map(|tally| {
+            let fact = Fact::Transfer {
+                transfer: transfer.clone(),
+                step: Step::Counted(tally.into()),
+                payer_earlier: 0,
+                payee_earlier: 0,
+                downgraded: None,
+            };
+            let event = Event { at_ms: 1, by: Default::default(), fact };
+            let place = Cursor { event: 1, ..Cursor::default() };
+            naming().id([&naming().identify(0, place, &event, 0)])
+        });
+        assert_ne!(counted, returned);
     }
 
     #[test]
@@ -172,7 +195,7 @@ mod tests {
                 1,
                 tollgate_ledger::Event { at_ms: 1, by: Default::default(), fact },
             )];
-            let messages = composer.compose(Cursor::default(), page, &Legend::default());
+            let messages = composer.compose(Cursor::default(), page, &Legend::default(), 0);
             let body: serde_json::Value = serde_json::from_slice(&messages[0].body).unwrap();
             assert_eq!(body["filtered"] == true, is_filtered);
         }

@@ -8,43 +8,37 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tollgate_gateway::events::{StreamCursor, unix_ms};
+use tollgate_gateway::events::StreamCursor;
 use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Cluster, durable, text};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Saved {
     wallet: Option<WalletId>,
     shard: Option<ShardId>,
-    cursor: String,
-    /// The ID of the cursor's cluster. Releases up to `fc1cbfc0` saved none.
-    cluster: Option<String>,
-    /// The time up to which such a release may have delivered events, under the IDs that it gave.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    earlier_until_ms: Option<u64>,
+    #[serde(flatten)]
+    place: Place,
+    /// Where it had got to in the clusters that were lost, the latest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lost: Vec<Place>,
 }
 
-/// How far the cluster's clocks may be ahead of this machine's.
-const CLOCK_SLACK_MS: u64 = 60_000;
-
-/// What a folder has for the cluster that is read now.
-pub enum Found<'a> {
-    Nothing,
-    Cursor(&'a str),
-    /// The cursor of the cluster that this one was restored from.
-    LostCursor(&'a str),
+/// How far one cluster's events have been delivered. Releases up to `fc1cbfc0` saved only the cursor.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub cursor: String,
+    /// The cluster's ID.
+    cluster: Option<String>,
+    /// The cursor's [number of shards](StreamCursor::shard_count).
+    pub shards: Option<u16>,
 }
 
 /// One webhook's folder, locked for as long as this lives.
 pub struct Progress {
     file: PathBuf,
-    wallet: Option<WalletId>,
-    shard: Option<ShardId>,
     cluster: String,
-    earlier_until_ms: Option<u64>,
-    cursor: Option<String>,
-    is_cursor_lost: bool,
-    is_saved: bool,
+    /// Its cursor is empty until there is one for this cluster.
+    saved: Saved,
     _lock: File,
 }
 
@@ -64,69 +58,58 @@ impl Progress {
         }
         let file = dir.join("cursor.json");
         let saved = match text::read(&file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Saved { wallet, shard, place: Place::default(), lost: Vec::new() }
+            }
             text => {
-                let saved: Saved =
+                let mut saved: Saved =
                     serde_json::from_str(&text?).context("cursor.json is damaged")?;
+                ensure!(!saved.place.cursor.is_empty(), "cursor.json is damaged");
                 ensure!(
                     (saved.wallet, saved.shard) == (wallet, shard),
                     "it was made with another --wallet or --shard, and each needs its own folder"
                 );
-                Some(saved)
+                if saved.place.was_lost_before(cluster) {
+                    saved.lost.insert(0, std::mem::take(&mut saved.place));
+                }
+                saved
             }
         };
-        let is_lost = |saved: &Saved| {
-            let is_same_ledger = |id| Cluster::ledger_of(id) == Cluster::ledger_of(&cluster.id);
-            cluster.restored_from.is_some()
-                && StreamCursor::parse(&saved.cursor, cluster).is_none()
-                && saved.cluster.as_deref().is_none_or(|id| id != cluster.id && is_same_ledger(id))
-        };
-        let is_cursor_lost = saved.as_ref().is_some_and(is_lost);
-        let earlier_until_ms = saved.as_ref().filter(|_| !is_cursor_lost).and_then(|saved| {
-            let is_earlier = saved.cluster.is_none();
-            saved.earlier_until_ms.or(is_earlier.then(|| unix_ms() + CLOCK_SLACK_MS))
-        });
-        Ok(Self {
-            file,
-            wallet,
-            shard,
-            cluster: cluster.id.clone(),
-            earlier_until_ms,
-            cursor: saved.map(|it| it.cursor),
-            is_cursor_lost,
-            is_saved: false,
-            _lock: lock,
-        })
+        Ok(Self { file, cluster: cluster.id.clone(), saved, _lock: lock })
     }
 
-    /// What the folder had when it was opened. Ask before the first [`save`](Self::save).
-    pub fn found(&self) -> Found<'_> {
-        match &self.cursor {
-            None => Found::Nothing,
-            Some(cursor) if self.is_cursor_lost => Found::LostCursor(cursor),
-            Some(cursor) => Found::Cursor(cursor),
-        }
+    /// The cursor that was saved last. A new folder has none, and nor has one whose cluster was [lost](Self::lost).
+    pub fn cursor(&self) -> Option<&str> {
+        Some(self.saved.place.cursor.as_str()).filter(|it| !it.is_empty())
     }
 
-    /// The time up to which an earlier release may have delivered events from this folder.
-    pub fn earlier_until_ms(&self) -> Option<u64> {
-        self.earlier_until_ms
+    /// Where it had got to in earlier clusters of this ledger, the latest first.
+    pub fn lost(&self) -> &[Place] {
+        &self.saved.lost
     }
 
     /// Syncs the cursor, if it has changed.
-    pub fn save(&mut self, cursor: String) -> Result<()> {
-        if !self.is_saved || self.cursor.as_ref() != Some(&cursor) {
-            let saved = Saved {
-                wallet: self.wallet,
-                shard: self.shard,
-                cursor,
-                cluster: Some(self.cluster.clone()),
-                earlier_until_ms: self.earlier_until_ms,
-            };
+    pub fn save(&mut self, cursor: &StreamCursor) -> Result<()> {
+        let (cluster, shards) = (Some(self.cluster.clone()), Some(cursor.shard_count()));
+        let place = Place { cursor: cursor.text(), cluster, shards };
+        if self.saved.place != place {
+            let saved = Saved { place, ..self.saved.clone() };
             durable::replace_file(&self.file, &serde_json::to_vec(&saved)?)
                 .with_context(|| format!("cannot write {}", self.file.display()))?;
-            (self.cursor, self.is_saved) = (Some(saved.cursor), true);
+            self.saved = saved;
         }
         Ok(())
+    }
+}
+
+impl Place {
+    /// Whether it is in another cluster of the ledger that `cluster` was restored from.
+    fn was_lost_before(&self, cluster: &Cluster) -> bool {
+        let is_relative = |id: &str| {
+            id != cluster.id && Cluster::ledger_of(id) == Cluster::ledger_of(&cluster.id)
+        };
+        cluster.restored_from.is_some()
+            && StreamCursor::parse(&self.cursor, cluster).is_none()
+            && self.cluster.as_deref().is_none_or(is_relative)
     }
 }

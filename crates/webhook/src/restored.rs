@@ -5,32 +5,50 @@
 
 use anyhow::{Context, Result, ensure};
 use tollgate_client::Client;
-use tollgate_gateway::events::StreamCursor;
-use tollgate_ledger::{EPOCH_SHIFT, ShardId, Term};
+use tollgate_gateway::events::{StreamCursor, beginning};
+use tollgate_ledger::{EPOCH_SHIFT, ShardId, ShardMap, Term, WalletId};
 use tollgate_wire::{Cursor, Refusal};
 
-/// Takes `cursor`, which is at the start of each feed, as far as the `lost` cluster's cursor still holds.
+use crate::{explain, progress::Place};
+
+/// The cursor that skips what was delivered from `lost` clusters, as far as this one's backup has it.
 pub async fn go_on(
     client: &Client,
-    cursor: &mut StreamCursor,
-    lost: &str,
-    is_one_shard: bool,
-) -> Result<()> {
-    let lost = StreamCursor::foreign_places(lost).context("the cursor in --dir is damaged")?;
-    ensure!(
-        !is_one_shard || lost.range(..cursor.shard_count()).count() <= 1,
-        "this --shard has been doubled; start a webhook for each half, with a new --dir and --from-start"
-    );
-    for shard in cursor.covered(cursor.shard_count()) {
-        let Some(place) = lost.get(&shard) else { continue };
+    lost: &[Place],
+    wallet: Option<WalletId>,
+    shard: Option<ShardId>,
+) -> Result<StreamCursor> {
+    let (cluster, latest) = (client.cluster(), &lost[0]);
+    let all = cluster.shard_count();
+    if latest.shards.is_none() && shard.is_some() {
+        ensure!(
+            client.forks(0).await?.lineage().next().is_none(),
+            "an earlier release wrote --dir, and did not say whether its --shard is from before the \
+             doubling; start a webhook for each of today's shards, with a new --dir and --from-start"
+        );
+    }
+    // `--shard` goes on to mean what it did, and so covers the halves that it has had since.
+    let shards = latest.shards.unwrap_or(all).min(all);
+    let own = wallet.map(|it| ShardMap::first(shards).shard_of(it)).or(shard);
+    let places = vec![Cursor::default(); if own.is_some() { 1 } else { shards.into() }];
+    let mut cursor = StreamCursor::new(&cluster, shards, own.unwrap_or(0), places);
+
+    let read = lost.iter().map(|it| StreamCursor::foreign_places(&it.cursor));
+    let lost = read.collect::<Option<Vec<_>>>().context("the cursor in --dir is damaged")?;
+    for shard in cursor.covered(all) {
         let end = client.feed(shard, None, None).await?.cursor;
-        // A cluster that was itself restored from this one's ancestor has given the numbers to other events.
-        if place.term != 0 && (place.term >> EPOCH_SHIFT) + 1 == end.term >> EPOCH_SHIFT {
+        // Only the cluster that took the backup has given its events these numbers. Another one that
+        // was restored from it has not.
+        let is_of_ancestor =
+            |it: &&Cursor| it.term != 0 && (it.term >> EPOCH_SHIFT) + 1 == end.term >> EPOCH_SHIFT;
+        if let Some(place) = lost.iter().filter_map(|it| it.get(&shard)).find(is_of_ancestor) {
             let event = last_from_backup(client, shard, place.event.min(end.event - 1)).await?;
-            cursor.rewind(shard, Cursor { event, ..Cursor::default() });
+            cursor.advance(shard, Cursor { event, ..Cursor::default() });
+        } else if shard < shards {
+            cursor.advance(shard, beginning(client, shard, wallet).await.map_err(explain)?);
         }
     }
-    Ok(())
+    Ok(cursor)
 }
 
 /// The last event up to `most` that the backup had. It searches from the top, since old history may be in a store.

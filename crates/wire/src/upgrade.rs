@@ -31,11 +31,19 @@ pub struct VersionStatus {
     pub stage: Stage,
     /// Some of its server's clients that have an older program, and the newest version of each.
     pub older_clients: Vec<(IpAddr, Version)>,
+    /// See [`Books::last_event_of_19`](tollgate_ledger::Books::last_event_of_19).
+    #[serde(default)]
+    pub last_event_of_19: Option<u64>,
 }
 
 impl Default for VersionStatus {
     fn default() -> Self {
-        Self { speaks: Versions::OURS, stage: Stage::default(), older_clients: Vec::new() }
+        Self {
+            speaks: Versions::OURS,
+            stage: Stage::default(),
+            older_clients: Vec::new(),
+            last_event_of_19: None,
+        }
     }
 }
 

@@ -65,7 +65,7 @@ class Run:
     """What an amendment must name. It is 0 if the run is not recorded."""
     status: Literal["completed", "ready", "incomplete", "declined", "conflict"]
     detail: str | None
-    """Why it is `declined` or a `conflict`."""
+    """Why it has stopped, unless only single rows have failed."""
     rows: list[RowOutcome]
     missing: list[RowOutcome]
     """The recorded rows that the request lacks."""

@@ -59,6 +59,7 @@ mod tag {
     pub const KNOWN_RETURNS: Tag = 27;
     pub const DOUBTS: Tag = 28;
     pub const STAGE: Tag = 30;
+    pub const LAST_EVENT_OF_19: Tag = 31;
     pub const RESHARDING: Tag = 35;
     pub const FILE_SETTINGS: Tag = 41;
     pub const STORE: Tag = 45;
@@ -191,6 +192,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref doubts,
         ref has_uncounted_freezes,
         ref has_uncounted_closings,
+        ref last_event_of_19,
         ref has_uncounted_refunds,
         ref known_returns,
         ref resharding,
@@ -226,6 +228,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::DOUBTS, doubts);
     page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
     page.put(tag::UNCOUNTED_CLOSINGS, has_uncounted_closings);
+    page.put(tag::LAST_EVENT_OF_19, last_event_of_19);
     page.put(tag::UNCOUNTED_REFUNDS, has_uncounted_refunds);
     page.put(tag::KNOWN_RETURNS, known_returns);
     page.put(tag::RESHARDING, resharding);
@@ -276,6 +279,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         doubts: page.take(tag::DOUBTS)?,
         has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,
         has_uncounted_closings: page.take(tag::UNCOUNTED_CLOSINGS)?,
+        last_event_of_19: page.take(tag::LAST_EVENT_OF_19)?,
         has_uncounted_refunds: page.take(tag::UNCOUNTED_REFUNDS)?,
         known_returns: page.take(tag::KNOWN_RETURNS)?,
         resharding: page.take(tag::RESHARDING)?,

@@ -384,7 +384,7 @@ impl<A: Archive> Replica<A> {
             settings: self.settings(),
             forks: books.forks().iter().map(|it| (it.shards, it.into())).collect(),
             overridden: books.overrides().keys().cloned().collect(),
-            versions: self.versioning.status(),
+            versions: self.versioning.status(books),
             counters: self.state.counters.clone(),
         }
     }

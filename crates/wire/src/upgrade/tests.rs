@@ -29,7 +29,7 @@ fn step(cluster: &Cluster, stages: [Stage; 2], last: Option<(Versions, Stage)>) 
     let said = |node: Node| {
         let usual = (NEW, stages[usize::from(node.shard)]);
         let (speaks, stage) = if node == LAST { last? } else { usual };
-        Some((node, VersionStatus { speaks, stage, older_clients: Vec::new() }))
+        Some((node, VersionStatus { speaks, stage, ..VersionStatus::default() }))
     };
     let said = Vec::from_iter(cluster.nodes().filter_map(said));
     Survey { cluster, answers: said.iter().map(|(node, it)| (*node, it)).collect() }.next_step()
