@@ -155,6 +155,9 @@ in the repository.
 | [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines; the `wallet` mix, and checking reads as they come |
 | [checker](checker.md) | A history is judged by bounding each read, with no search for an order |
 | [outside-market](outside-market.md) | Holds, refunds, assets, statements and tokens share one recorded load, so every older rule covers them |
+| [recovery-prefix](recovery-prefix.md) | A recovery applies a prefix of each lost shard's events, and skips nothing |
+| [believing-the-store](believing-the-store.md) | A store is believed only after it has been read |
+| [room](room.md) | Why moves are checked twice, and when a copy is deleted |
 | [outside-runs](outside-runs.md) | Every run of the check from outside, and the cause of each that failed |
 | [simulator](simulator.md) | A whole cluster runs on one thread from a seed, under an oracle that sees everything |
 | [liveness](liveness.md) | The simulator demands progress from a majority while the other replicas' faults go on |
@@ -659,6 +662,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [473](bugs/bug-473-two-vacancies.md) | A replica vacated one seat, and was vacated itself |
 | [474](bugs/bug-474-refused-edit-stayed.md) | An edit that `up` had refused stayed in the folder |
 | [480](bugs/bug-480-refused-closing-forgot-others.md) | A refused closing made the wrong changes start over |
+| [481](bugs/bug-481-new-owner-after-a-reboot.md) | A new owner after a reboot stops every shard (open) |
 | [490](bugs/bug-490-first-run-saw-no-repeats.md) | The first run to have had a row never saw a later one |
 | [491](bugs/bug-491-old-folder-of-one-replica.md) | `up` opened an unfinalized folder of one replica without the flag |
 | [492](bugs/bug-492-activation-only-in-the-log.md) | `lost_after_ms` did nothing after a power cut just after finalizing |
@@ -695,3 +699,50 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [524](bugs/bug-524-cluster-file-from-before-a-doubling.md) | A cluster file from before a doubling broke incremental backups |
 | [525](bugs/bug-525-a-copied-store-counted-twice.md) | The guide's trial balance counted rows twice in a copied store |
 | [526](bugs/bug-526-holder-that-could-not-resign.md) | A holder that has rejoined while a peer was away cannot resign (open) |
+| [527](bugs/bug-527-repeat-forgotten-with-the-horizon.md) | A payroll was paid again under a second name |
+| [528](bugs/bug-528-amendment-of-no-run.md) | An amendment of no run paid its file as new |
+| [529](bugs/bug-529-debit-called-paid.md) | A payroll called a row paid that then came back |
+| [530](bugs/bug-530-namesakes-shared-keys.md) | Two owners' runs of one name shared a payer's holds and keys |
+| [531](bugs/bug-531-declined-run-paid-later.md) | A run that had been given up was paid by a delayed request |
+| [532](bugs/bug-532-later-row-took-a-waiting-rows-money.md) | A later row of a batch took a waiting row's money |
+| [533](bugs/bug-533-sweep-and-old-refund-were-overtaken.md) | A later payment took a waiting sweep's money |
+| [534](bugs/bug-534-ends-of-the-number-range.md) | Forced payments and sweeps went wrong at the ends of the number range |
+| [535](bugs/bug-535-restored-files-passed-as-current.md) | Old files that were put back passed as current |
+| [536](bugs/bug-536-recover-obeys-a-reference.md) | A hold's reference put rows into a stranger's payroll |
+| [536](bugs/bug-536-reference-named-a-run.md) | A hold's reference put a row into another firm's payroll |
+| [537](bugs/bug-537-rejections-revealed-a-balance.md) | Rejected groups revealed a capped wallet's balance |
+| [538](bugs/bug-538-store-was-not-private.md) | A store was not private |
+| [539](bugs/bug-539-the-dashboard-pays-twice.md) | The dashboard paid twice, revived refused payments, and showed old searches |
+| [540](bugs/bug-540-answers-use-the-shards-from-before-a-doubling.md) | Three answers went by the shards from before a doubling |
+| [541](bugs/bug-541-recover-loses-recorded-payments.md) | `recover` lost recorded payments for good |
+| [542](bugs/bug-542-retention-forgot-what-no-store-had.md) | A retention forgot history that no store had |
+| [543](bugs/bug-543-store-was-current-and-could-not-be-restored.md) | A store was called current, and could not be restored |
+| [544](bugs/bug-544-unreadable-folder-was-left-out.md) | A restore left out a folder that it could not read |
+| [545](bugs/bug-545-slow-link-never-finished.md) | Work on a slow link never ended |
+| [546](bugs/bug-546-hung-store-blocked-others.md) | A store that hung blocked the others |
+| [547](bugs/bug-547-webhook-after-a-restore.md) | After a restore, a webhook delivered all history under new IDs |
+| [551](bugs/bug-551-recover-under-a-newer-retention.md) | `recover` timed out if the retention was newer than the backup |
+| [552](bugs/bug-552-recovery-holds-everything-in-memory.md) | `recover` and `init --restore` held everything in memory |
+| [553](bugs/bug-553-moves-fill-healthy-machines.md) | Moves and repairs filled healthy machines' disks and memory |
+| [555](bugs/bug-555-damaged-history-fills-the-disk.md) | One flipped bit filled a disk that was 75% full |
+| [556](bugs/bug-556-doubling-of-linked-or-mounted-folders.md) | A doubling stopped every server, or gave two halves one history |
+| [557](bugs/bug-557-doubling-of-many-shards-deposes-leaders.md) | `reshard` of 256 shards deposed leaders, and refused itself |
+| [559](bugs/bug-559-void-beside-a-group.md) | A void that raced a group was never answered |
+| [561](bugs/bug-561-busy-wallet-waited-for-ever.md) | A busy wallet could not be swept or charged back |
+| [564](bugs/bug-564-sound-payrolls-refused.md) | Sound payrolls were refused |
+| [568](bugs/bug-568-two-moves-empty-a-home.md) | Two `replace` commands emptied a home, and both said "Done." |
+| [570](bugs/bug-570-flaws-of-the-dashboard.md) | Smaller flaws of the dashboard |
+| [571](bugs/bug-571-the-combiner-runs-the-callers-generators.md) | A shared Python client ran its callers' generators on another thread |
+| [572](bugs/bug-572-the-url-flag-loses-to-the-environment.md) | `--url` lost to `TOLLGATE_CLUSTER` |
+| [573](bugs/bug-573-a-force-token-takes-held-money-in-a-group.md) | A token with only `force` captured and placed holds through a group |
+| [574](bugs/bug-574-openings-and-closings-name-no-token.md) | `opened` and `closed` events named no token |
+| [575](bugs/bug-575-empty-settings-fall-back-to-the-environment.md) | Python took an empty URL, token or CA from the environment |
+| [576](bugs/bug-576-a-shed-resend-is-called-not-made.md) | The command line said "was not made" of a transfer that it had not looked for |
+| [578](bugs/bug-578-declined-run-had-paid-rows.md) | A run answered `declined` after it had paid rows |
+| [580](bugs/bug-580-closing-after-a-conflict.md) | A wallet was closed after a later closing had got `conflict` |
+| [581](bugs/bug-581-terms-repeated-across-a-doubling.md) | A wallet's stream repeated `term` events across a doubling |
+| [585](bugs/bug-585-second-restore-reverted-a-payment.md) | A second restore called the first one's completed payment `reverted` |
+| [586](bugs/bug-586-scratch-folder-removed-a-backup.md) | A command removed a user's folder that had the name of its scratch folder |
+| [587](bugs/bug-587-verify-read-the-originals-base.md) | `backup --verify` passed an incomplete copy in silence |
+| [588](bugs/bug-588-recovery-resets-a-version.md) | A recovery forgets a freeze or a bound that changed nothing |
+| [589](bugs/bug-589-old-bytes-in-the-active-segment.md) | `rsync --checksum --inplace` puts an old log back unnoticed (open) |
