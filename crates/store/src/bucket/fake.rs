@@ -126,6 +126,8 @@ impl Backend for Fake {
 
     async fn put(&self, name: &str, bytes: Bytes, call: Call) -> Result<()> {
         self.pass(bytes.len(), true, &call).await?;
+        // Its writer's buffer may be far larger.
+        let bytes = Bytes::copy_from_slice(&bytes);
         let delay_s = {
             let mut state = self.state();
             if state.weather == Weather::StaleLists {

@@ -131,6 +131,7 @@ struct Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.shards.iter().flat_map(|it| &it.shipment).for_each(|it| it.0.end());
+        self.store.state().objects.clear();
     }
 }
 
@@ -169,7 +170,8 @@ impl Cluster {
     }
 
     fn assert_restorable(&self, what: &str) {
-        let (url, at_ms) = (self.store.copy().url, self.at_ms);
+        let copy = self.store.copy();
+        let (url, at_ms) = (copy.url.clone(), self.at_ms);
         let restore = move || {
             let source = Source::open(&url, Choice::default())?;
             let moment = source.moment(None)?;
@@ -179,6 +181,8 @@ impl Cluster {
             })
         };
         let result = std::thread::spawn(restore).join().unwrap();
+        // Its worker lives as long as the process.
+        copy.state().objects.clear();
         result.unwrap_or_else(|error| panic!("{what}: the store is current, but {error:#}"));
     }
 
@@ -197,8 +201,9 @@ impl Cluster {
 #[tokio::test(start_paused = true)]
 async fn a_store_is_current_only_if_it_can_be_restored_and_always_gets_there() {
     let seeds = std::env::var("STORE_SEEDS").map_or(12, |it| it.parse().unwrap());
-    // In the last, a new leader's base needs events that the books have since forgotten.
-    for seed in (0..seeds).chain([59]) {
+    // In seed 59, a new leader's base needs events that the books have since forgotten. In seed 154, a deposed
+    // leader's put lands in a store that has been emptied.
+    for seed in (0..seeds).chain([59, 154]) {
         live_through_faults(seed).await;
     }
     two_stores_at_one_url_are_not_current().await;
@@ -212,7 +217,8 @@ async fn live_through_faults(seed: u64) {
     cluster.await_current(&format!("seed {seed}")).await;
     cluster.live(dice.random_range(0..300)).await;
     for round in 0..6 {
-        let (weather, earlier) = (*WEATHERS.choose(dice).unwrap(), cluster.store.copy());
+        let (weather, earlier) =
+            (*WEATHERS.choose(dice).unwrap(), cluster.store.state().objects.clone());
         cluster.store.state().weather = weather;
         let mut what = format!("seed {seed}, round {round}, {weather:?}");
         for _ in 0..dice.random_range(1..8) {
@@ -233,7 +239,7 @@ async fn live_through_faults(seed: u64) {
                 ("emptied".into(), 31)
             }
             (1, _) => {
-                cluster.store.state().objects = earlier.state().objects.clone();
+                cluster.store.state().objects = earlier;
                 ("swapped for an older copy".into(), 31)
             }
             (2, Some(name)) => {
@@ -272,12 +278,12 @@ async fn a_deposed_leader_that_writes_late_makes_no_second_history() {
     let first = cluster.store.state().objects.keys().find(|it| it.contains("/log/")).cloned();
     cluster.shards[0].elect(cluster.store.target(), cluster.at_ms);
     cluster.live(5).await;
-    // The first leader's first object, as if that had been written only now.
+    // The first leader's first object, as if that had found higher numbers, and written only now.
     let (name, home) =
         (first.unwrap(), crate::bucket::Bucket::open(&cluster.store.url, Lane::Log).unwrap());
     let header =
         crate::object::Object::<serde_json::Value>::read(&home, &name).await.unwrap().header;
-    let name = name.replace("/log/000000-", "/log/000002-");
+    let name = name.replace("/log/000001-", "/log/000009-");
     home.put(&name, crate::object::seal(&home, &name, &header, Vec::new(), None)).await.unwrap();
     cluster.live(15).await;
     cluster.await_current("after its late write").await;
