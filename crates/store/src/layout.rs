@@ -58,7 +58,8 @@ pub fn parse_shard_folder(name: &str) -> Option<u16> {
     name.strip_prefix("shard-")?.split_once("-of-")?.1.parse().ok()
 }
 
-/// The folder that one leader writes its log to. Its number is above all that the leader has found there.
+/// The folder that one leader writes its log to. Its number is above all that the leader has found there, and
+/// no lower than its term unless `fc1cbfc0` wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Writer {
     pub number: u64,

@@ -104,6 +104,8 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
         sleep(RETRY_PAUSE / 5).await;
         (chain, is_outranked) = find().await;
     }
+    // So a deposed leader comes before its successor, even if that has found none of its objects.
+    chain.next.writer.number = chain.next.writer.number.max(job.led.term);
     // Only a shard that has lost commits goes on in an earlier term, and a restore takes it for that.
     for _ in (0..PAUSES_IN_DOUBT).filter(|_| is_outranked) {
         sleep(RETRY_PAUSE).await;
