@@ -359,12 +359,14 @@ async fn malformed_events_change_nothing_and_a_decided_id_is_not_overruled() {
         let changes = json!({"type": name, "number": number, "amount": amount, "debit": null});
         with(serde_json::from_str(last).unwrap(), changes).to_string()
     };
+    let returned = serde_json::from_str(&step("refunded", 91, 10)).unwrap();
+    let returned = with(returned, json!({"reason": "payee_closed"}));
     for (bad, why) in [
         (last[..last.len() / 2].to_owned(), "line"),
         (last.replace("\"completed\"", "\"paid\""), "line"),
         (last.replace("\"amount\":10", "\"amount\":-10"), "line"),
         (last.replace("\"amount\":10", "\"amount\":11"), "two histories"),
-        (step("credited", 90, 10) + "\n" + &step("debited", 91, 11), "contradict"),
+        (step("credited", 90, 10) + "\n" + &returned.to_string(), "contradict"),
         (last.replace("\"shard\":0", "\"shard\":1"), "number of shards"),
     ] {
         fs::write(kept.path("bad"), format!("{events}{bad}\n")).unwrap();
