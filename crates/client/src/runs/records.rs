@@ -113,26 +113,29 @@ impl<'a> Recorded<'a> {
         self.size -= usize::from(former.is_some_and(|it| !it.is_withdrawn));
     }
 
-    /// The rows for those `paid` captures that it lacks. A later attempt at one of its rows takes that one's place.
+    /// The rows for those `paid` captures that it lacks. A later attempt at one of its rows takes that one's place,
+    /// and an earlier one has failed.
     fn rows_lacked(&self, mut paid: Vec<Transfer>) -> Vec<RunRow> {
         let known = HashSet::<_>::from_iter(self.rows.values().map(|it| &it.payment.id));
         paid.retain(|it| !known.contains(&it.id));
         let mut attempts = HashMap::new();
         for row in self.rows.values().filter(|_| !paid.is_empty()) {
-            for attempt in row.attempt + 1..=row.attempt + ATTEMPTS_UNRECORDED_MAX {
+            for attempt in 1..=row.attempt + ATTEMPTS_UNRECORDED_MAX {
                 let key = keys::of_attempt(&row.first_key, attempt);
                 let id = TransferId { wallet: row.payment.id.wallet, key };
-                attempts.insert(id, (row.first_key.clone(), attempt));
+                attempts
+                    .insert(id, (attempt > row.attempt).then(|| (row.first_key.clone(), attempt)));
             }
         }
         let row = |capture: Transfer| {
-            let (first_key, attempt) =
-                attempts.remove(&capture.id).unwrap_or_else(|| (capture.id.key.clone(), 1));
+            let (first_key, attempt) = attempts
+                .remove(&capture.id)
+                .unwrap_or_else(|| Some((capture.id.key.clone(), 1)))?;
             let payment = Transfer::new(capture.id.clone(), capture.kind, capture.amount)
                 .with_reference(capture.reference().cloned());
-            RunRow { payment, first_key, attempt, is_withdrawn: false }
+            Some(RunRow { payment, first_key, attempt, is_withdrawn: false })
         };
-        paid.into_iter().map(row).filter(|it| it.flaw().is_none()).collect()
+        paid.into_iter().filter_map(row).filter(|it| it.flaw().is_none()).collect()
     }
 
     /// For each of these rows, another of the owner's runs that has had its like.

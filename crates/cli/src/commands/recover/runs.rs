@@ -66,7 +66,8 @@ impl PaidRows {
                 }
                 (Step::Held(_), _) => _ = self.others.insert(first.id.clone()),
                 (_, Some(hold)) if !self.others.contains(&hold) => {
-                    self.captures.extend(parts.iter().map(|(part, _)| part.clone()));
+                    let paid = parts.iter().filter(|(_, end)| !matches!(end, Step::Refunded(_)));
+                    self.captures.extend(paid.map(|(part, _)| part.clone()));
                 }
                 (_, Some(hold)) if first.capture().is_some_and(|it| !it.keep) => {
                     self.others.remove(&hold);
