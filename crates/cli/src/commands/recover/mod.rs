@@ -82,9 +82,7 @@ pub async fn run(
         Some(url) => store::read(&client, (url, source), through.clone(), events).await?,
         None => (events, Later::default()),
     };
-    let shared =
-        (0..).zip(through).map(|(shard, it)| origin::shared_through(&client, &events, shard, it));
-    let shared = try_join_all(shared).await?;
+    let shared = origin::shared(&client, &events, &through).await?;
     let guesses = events.guesses(&shared)?;
     check_guesses(&guesses, guess)?;
 

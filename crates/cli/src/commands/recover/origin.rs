@@ -4,8 +4,9 @@
 //! events, and may be restored to take the events of either cluster. So the events themselves are compared.
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use tollgate_client::Client;
-use tollgate_ledger::{Event, ShardId};
+use tollgate_ledger::{Event, Fact, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal};
 
 use super::{
@@ -13,13 +14,35 @@ use super::{
     spool::Told,
 };
 
-/// The last event that the files' history shares with a restored shard's, which is `restored_through` or later.
-/// Fails if they differ before that.
-pub async fn shared_through(
+/// For each shard, the last event that the files' history shares with the backup's, which ends at `restored_through`.
+/// Fails if they differ before that, unless the backup is of an empty cluster, which any history can follow.
+pub async fn shared(
     client: &Client,
     events: &Events,
-    shard: ShardId,
-    restored_through: u64,
+    restored_through: &[u64],
+) -> Result<Vec<u64>> {
+    let shards = (0..).zip(restored_through.iter().copied());
+    let are_empty =
+        try_join_all(shards.clone().map(|(shard, it)| is_empty(client, shard, it))).await?;
+    let is_empty = !are_empty.contains(&false);
+    try_join_all(shards.map(|it| shared_through(client, events, it, is_empty))).await
+}
+
+/// Whether a shard has only had elections, through this event.
+async fn is_empty(client: &Client, shard: ShardId, through: u64) -> Result<bool> {
+    for number in (1..=through).rev() {
+        if !read(client, shard, number).await?.is_some_and(|it| matches!(it.fact, Fact::Term(..))) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+async fn shared_through(
+    client: &Client,
+    events: &Events,
+    (shard, restored_through): (ShardId, u64),
+    is_backup_empty: bool,
 ) -> Result<u64> {
     let end = client.feed(shard, None, None).await?.cursor.event;
     // Gives the number of the files' last event through this one, or 0, and whether the shard has the same.
@@ -32,6 +55,9 @@ pub async fn shared_through(
         anyhow::Ok((number, ours.is_none_or(agrees)))
     };
     let (number, agrees) = compare(restored_through).await?;
+    if !agrees && is_backup_empty {
+        return Ok(0);
+    }
     ensure!(
         agrees,
         "nothing was recovered, because these events are from another cluster, or another history of this \
