@@ -104,8 +104,8 @@ impl<'a> Escrow<'a> {
     }
 
     fn end(&self, receipt: &Receipt) -> Option<End> {
-        let id = receipt.transfer.part_id();
-        self.plan.stories.end_of_escrow(&id).or_else(|| self.resent.get(&id).copied())
+        let part = &receipt.transfer;
+        self.plan.stories.end_of_escrow(part).or_else(|| self.resent.get(&part.part_id()).copied())
     }
 
     fn lacks_end(&self, receipt: &Receipt) -> bool {

@@ -148,7 +148,7 @@ impl<'a> Lane<'a> {
                     return;
                 }
                 Step::Debited(_) => {
-                    let end = self.plan.stories.end_of_debit(&transfer.part_id());
+                    let end = self.plan.stories.end_of_debit(&transfer);
                     let step = end
                         .map_or(Step::Debited(0), |it| it.map_or(Step::Completed, Step::Refunded));
                     return self.decide((transfer, step), number, at_ms);

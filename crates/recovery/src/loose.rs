@@ -16,7 +16,11 @@ struct Known {
 }
 
 #[derive(Default)]
-pub(crate) struct Loose(BTreeMap<TransferId, Known>);
+pub(crate) struct Loose {
+    known: BTreeMap<TransferId, Known>,
+    /// Other payments under those IDs, from a shard that has lost commits. Their shard refuses them by name.
+    rivals: Vec<Item>,
+}
 
 impl Loose {
     /// The parts that are known only by their ends.
@@ -37,7 +41,12 @@ impl Loose {
 
     fn add_part(&mut self, part: (Transfer, Step), tally: Option<Tally>, at_ms: u64) {
         let empty = Known { parts: BTreeMap::new(), tally, at_ms };
-        let known = self.0.entry(part.0.id.clone()).or_insert(empty);
+        let known = self.known.entry(part.0.id.clone()).or_insert(empty);
+        let is_rival =
+            |(it, _): &(Transfer, _)| (it.payee(), it.amount) != (part.0.payee(), part.0.amount);
+        if known.parts.get(&part.0.part_id().index()).is_some_and(is_rival) {
+            return self.rivals.push(Item::of(vec![(vec![part], tally)], at_ms));
+        }
         (known.tally, known.at_ms) = (known.tally.or(tally), known.at_ms.min(at_ms));
         known.parts.insert(part.0.part_id().index(), part);
     }
@@ -45,8 +54,8 @@ impl Loose {
     /// Its outcomes, the oldest first. The members of a group that is not whole stay apart, so that their shard
     /// refuses them by name.
     pub fn into_items(self, plan: &Plan) -> Vec<Item> {
-        let (mut items, mut groups) = (Vec::new(), BTreeMap::<_, Vec<(Decision, u64)>>::new());
-        for Known { parts, tally, at_ms } in self.0.into_values() {
+        let (mut items, mut groups) = (self.rivals, BTreeMap::<_, Vec<(Decision, u64)>>::new());
+        for Known { parts, tally, at_ms } in self.known.into_values() {
             let decision = (Vec::from_iter(parts.into_values()), tally);
             match group_of(&decision).map(|it| it.group.clone()) {
                 Some(group) => groups.entry(group).or_default().push((decision, at_ms)),

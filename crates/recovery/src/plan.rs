@@ -203,8 +203,7 @@ impl<'a> Plan<'a> {
         if self.wallets.closed.get(&payee).is_some_and(|it| it.witness > Witness::Payer) {
             return Some(Reason::PayeeClosed);
         }
-        let has_arrived =
-            is_ahead_of_credit || self.stories.is_overtaken(&part.part_id(), source, lane);
+        let has_arrived = is_ahead_of_credit || self.stories.is_overtaken(part, source, lane);
         let opening = self.wallets.opened.get(&payee).filter(|_| has_arrived)?;
         Some(match opening {
             _ if opening.asset != part.asset() => Reason::AssetMismatch,

@@ -5,13 +5,20 @@
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
-use tollgate_ledger::{PartId, Reason, ShardId, Step, Transfer};
+use tollgate_ledger::{Amount, PartId, Reason, ShardId, Step, Transfer, WalletId};
 
 /// How a part has ended: credited, or returned for a reason.
 pub(crate) type End = Option<Reason>;
 
 /// An event beyond the backup: its lane and its number.
 pub(crate) type Place = (ShardId, u64);
+
+/// An ID does not tell a part from all others. A shard that has lost commits may have taken it again, for another payment.
+type Identity = (PartId, Option<WalletId>, Amount);
+
+fn identity(part: &Transfer) -> Identity {
+    (part.part_id(), part.payee(), part.amount)
+}
 
 /// What the events say of one part.
 pub(crate) struct Story {
@@ -34,8 +41,8 @@ pub(crate) struct Story {
 
 #[derive(Default)]
 pub(crate) struct Stories {
-    open: HashMap<PartId, Story>,
-    returned: HashMap<PartId, Reason>,
+    open: HashMap<Identity, Story>,
+    returned: HashMap<Identity, Reason>,
     /// By the lanes of payer and payee: the number of the last debit that was credited.
     arrived: HashMap<(ShardId, ShardId), u64>,
 }
@@ -59,7 +66,7 @@ impl Stories {
             *last = number.max(*last);
         }
         if is_done {
-            let id = part.part_id();
+            let id = identity(part);
             self.open.remove(&id);
             self.returned.extend(end.flatten().filter(|_| debit.is_some()).map(|it| (id, it)));
         }
@@ -89,7 +96,7 @@ impl Stories {
             | Step::Released(_)
             | Step::Counted(_) => return Ok(None),
         };
-        let story = self.open.entry(part.part_id()).or_insert_with(|| Story {
+        let story = self.open.entry(identity(part)).or_insert_with(|| Story {
             part: part.clone(),
             end,
             at_ms,
@@ -101,8 +108,7 @@ impl Stories {
             was_over: false,
         });
         ensure!(
-            (story.part.payee(), story.part.amount) == (part.payee(), part.amount)
-                && story.end.zip(end).is_none_or(|(known, told)| known == told),
+            story.end.zip(end).is_none_or(|(known, told)| known == told),
             "the events contradict each other about {}",
             part.part_id()
         );
@@ -120,7 +126,8 @@ impl Stories {
     }
 
     /// The end of a part whose debit is in the input, and later than the backup.
-    pub fn end_of_debit(&self, id: &PartId) -> Option<End> {
+    pub fn end_of_debit(&self, part: &Transfer) -> Option<End> {
+        let id = &identity(part);
         match self.open.get(id) {
             Some(story) => story.end,
             None if planted::bug("recovery-forgets-returns") => Some(None),
@@ -129,7 +136,8 @@ impl Stories {
     }
 
     /// The end of a part that is in escrow.
-    pub fn end_of_escrow(&self, id: &PartId) -> Option<End> {
+    pub fn end_of_escrow(&self, part: &Transfer) -> Option<End> {
+        let id = &identity(part);
         self.open.get(id).and_then(|it| it.end).or_else(|| self.returned.get(id).copied().map(Some))
     }
 
@@ -140,8 +148,9 @@ impl Stories {
 
     /// Whether a later payment in the channel of this part was credited in `lane`. A channel keeps its order, so
     /// the part had arrived. If the input lacks its debit, it is in the escrow of the backup's shard `source`.
-    pub fn is_overtaken(&self, id: &PartId, source: ShardId, lane: ShardId) -> bool {
-        let (payer, number) = self.open.get(id).and_then(|it| it.debit).unwrap_or((source, 0));
+    pub fn is_overtaken(&self, part: &Transfer, source: ShardId, lane: ShardId) -> bool {
+        let (payer, number) =
+            self.open.get(&identity(part)).and_then(|it| it.debit).unwrap_or((source, 0));
         self.arrived.get(&(payer, lane)).is_some_and(|&last| last > number)
     }
 }
