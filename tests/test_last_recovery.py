@@ -100,3 +100,115 @@ def test_an_interrupted_recovery_leaves_no_scratch(tmp_path):
             command.send_signal(signal.SIGTERM)
             assert command.wait(60) != 0
         assert list(scratch.iterdir()) == []
+
+
+def keep_events(tmp_path, is_kept):
+    """Saves some events of the export `lost` as `part.jsonl`."""
+    lines = (tmp_path / "lost/events.jsonl").read_text().splitlines(keepends=True)
+    (tmp_path / "part.jsonl").write_text("".join(it for it in lines if is_kept(json.loads(it))))
+
+
+def bound(fleet, wallet, version, **bounds):
+    with fleet.connect() as http:
+        body = bounds | {"bounds_version": version}
+        http.patch(f"/v1/wallets/{wallet}", json=body).raise_for_status()
+
+
+def read_run(fleet, name):
+    with fleet.connect() as http:
+        run = http.get(f"/v1/runs/{name}?owner=1").raise_for_status().json()
+    return run["status"], run["revision"], [(it["id"], it["status"]) for it in run["rows"]]
+
+
+def test_a_row_that_came_back_changes_no_run(tmp_path):
+    """Bug 582. The last release sends a row although its payee's ceiling has no room."""
+    first, second = ({"from": 1, "to": to, "amount": 30} for to in (2, 3))
+    with Fleet(build("fc1cbfc0"), tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-4")
+        post(lost, "issues", key="funds", to=1, amount=500)
+        lost.run("backup", "backup")
+        for payee in (2, 3):
+            bound(lost, payee, 0, max=10)
+        paid = second | {"to": 4}
+        for name, rows in [("jan", [first]), ("jan", [first]), ("feb", [paid, second])]:
+            run = post(lost, "runs", name=name, owner=1, rows=rows)
+            assert run["rows"][-1]["status"] == "refunded"
+        post(lost, "runs", name="feb", owner=1, rows=[paid], amend=run["revision"])
+        bound(lost, 2, 1, max=100)
+        post(lost, "runs", name="jan", owner=1, rows=[first])
+        before = [read_run(lost, it) for it in ("jan", "feb")]
+        lost.run("export", "lost")
+
+    with restored(tmp_path) as new:
+        holds = [f"--trust-hold=1:{it}.hold{nth}" for it in ("jan", "feb") for nth in (1, 2, 3)]
+        new.run("recover", "lost", "--past-gaps", *holds)
+        new.run("set", "--reset", "recovering")
+        assert [read_run(new, it) for it in ("jan", "feb")] == before
+
+
+def test_the_backup_of_an_empty_cluster_takes_any_export(tmp_path):
+    """Bug 583."""
+    (other := tmp_path / "other").mkdir()
+    with Fleet(BINARY, other) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-2")
+        post(lost, "issues", key="funds", to=1, amount=100)
+        post(lost, "transfers", key="rent", from_=1, to=2, amount=30)
+        lost.run("export", tmp_path / "lost")
+    with Fleet(BINARY, tmp_path) as empty:
+        empty.found()
+        empty.restart("a")
+        empty.wait_until_healthy()
+        empty.run("backup", "backup")
+
+    with restored(tmp_path) as new:
+        assert new.report("recover", "lost")["gaps"] == []
+        assert new.report("recover", "lost")["recovered"] == 0
+        assert finals(new.client(), 1, 2) == [70, 30]
+
+
+def test_a_key_that_a_shard_has_forgotten_and_taken_again_costs_only_that_payment(tmp_path):
+    """Bug 584. The payee's shard has the credit of the first payment, whose debit is lost."""
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-3")
+        post(lost, "issues", key="funds", to=1, amount=100)
+        lost.run("backup", "backup")
+        post(lost, "transfers", key="twice", from_=1, to=2, amount=30)
+        post(lost, "transfers", key="other", from_=1, to=3, amount=5)
+        lost.run("export", "lost")
+    events = [json.loads(it) for it in (tmp_path / "lost/events.jsonl").read_text().splitlines()]
+    [credit] = [it for it in events if it["type"] == "credited" and it["key"] == "twice"]
+    credit["amount"] = 31
+    (tmp_path / "part.jsonl").write_text("".join(json.dumps(it) + "\n" for it in events))
+
+    with restored(tmp_path) as new:
+        assert "1:twice" in new.refusal(3, "recover", "part.jsonl")
+        assert "another transfer has its ID" in new.refusal(
+            3, "recover", "part.jsonl", "--past-gaps"
+        )
+        assert finals(new.client(), 1, 2, 3) == [65, 30, 5]
+
+
+@pytest.mark.parametrize("release", [None, "fc1cbfc0"], ids=["this release", "the last release"])
+def test_an_overdraft_that_has_ended_funds_nothing(tmp_path, release):
+    """Bug 601. The events lack the debit of the payment that has funded the hold."""
+    with Fleet(build(release) if release else BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-2", "4")
+        post(lost, "issues", key="funds", to=2, amount=100)
+        bound(lost, 1, 0, min=-100)
+        bound(lost, 1, 1, min=0)
+        lost.run("backup", "backup")
+        post(lost, "transfers", key="funding", from_=2, to=1, amount=90)
+        post(lost, "holds", key="card", from_=1, amount=90)
+        post(lost, "transfers", key="fuel", from_=1, to=4, amount=90, hold="1:card")
+        lost.run("export", "lost")
+    keep_events(tmp_path, lambda it: it.get("key") != "funding" or it["type"] == "credited")
+
+    with restored(tmp_path) as new:
+        assert "1:card: its payer lacks the money" in new.refusal(3, "recover", "part.jsonl")
+        assert finals(new.client(), 1, 2, 4) == [0, 100, 0]
+        new.run("recover", "part.jsonl", "--past-gaps")
+        assert finals(new.client(), 1, 2, 4) == [0, 10, 90]

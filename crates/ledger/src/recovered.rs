@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Archive, Asset, Attempt, Books, Breach, Event, HoldEnd, Mark, MemoryArchive, Op,
-    Reason, Receipt, ShardId, Status, Step, Tally, Transfer, TransferId, WalletId, books::SHORT,
+    Reason, Receipt, ShardId, Status, Step, Tally, Transfer, TransferId, WalletId,
+    books::{Funding, SHORT},
     rules,
 };
 
@@ -158,7 +159,7 @@ impl Books {
         }
         books.recover(&[], archive)?;
         let (mut applied, mut fits) = (Vec::new(), Vec::new());
-        let (mut lends, mut has_misfit) = (false, false);
+        let (mut funding, mut has_misfit) = (Funding::Overdraft, false);
         for (mut outcome, may_apply) in outcomes {
             if has_misfit && may_apply && !planted::bug("recovery-passes-a-misfit") {
                 break;
@@ -168,10 +169,10 @@ impl Books {
                 Some(fit) => fit,
                 None if !may_apply => refused("the restored cluster should have it, and does not"),
                 None => {
-                    if lends {
+                    if funding == Funding::Loan {
                         books.end_local_legs(&mut outcome);
                     }
-                    match books.recover_one(&outcome, &mut lends, archive) {
+                    match books.recover_one(&outcome, &mut funding, archive) {
                         Ok(()) => Fit::Applied,
                         Err(SHORT) => Fit::Short,
                         Err(Breach(why)) => refused(why),

@@ -2,8 +2,7 @@
 
 use super::{Books, Breach, require, view::NOT_OPEN};
 use crate::{
-    Amount, Archive, Bounds, Fact, Signed, Transfer, VERSION_19, VERSION_20, Wallet, WalletId,
-    bounds::Bounded,
+    Amount, Archive, Bounds, Fact, Signed, Transfer, VERSION_19, Wallet, WalletId, bounds::Bounded,
 };
 
 impl Books {
@@ -78,22 +77,27 @@ impl Books {
         self.lend(id, self.restraints.bounded(id).unwrap_or_default(), debit)
     }
 
-    /// Lends a wallet what it lacks for a recovered debit, and says whether it may have owed that much.
-    ///
-    /// Before version 20, its floors and its forced debits could be recovered out of their order. And a hold may
-    /// have taken over another while its wallet was in debt.
+    /// Whether a recovered debit stays within its wallet's overdraft, or needed no free money. A hold that has taken
+    /// over a larger one needed none, and is recovered just after that one's end.
+    pub(super) fn is_funded(&self, id: WalletId, debit: &Transfer, archive: &dyn Archive) -> bool {
+        let entry = self.restraints.bounded(id).unwrap_or_default();
+        let taken_over = debit.takeover().and_then(|it| self.hold_state(&it.hold, archive));
+        debit.is_forced()
+            || taken_over.is_some_and(|it| debit.amount <= it.released)
+            || self.credit_needed(id, entry, debit.amount) <= entry.bounds.overdraft().0.into()
+    }
+
+    /// Lends a wallet what it lacks for a recovered debit, and says whether it may ever have owed that much.
     pub(super) fn lend_for_recovered(
         &mut self,
         id: WalletId,
         debit: &Transfer,
     ) -> Result<bool, Breach> {
         let entry = self.restraints.bounded(id).unwrap_or_default();
-        let heeds_floor = self.version() >= VERSION_20 && !debit.is_hold();
-        let allowed = if heeds_floor { entry.bounds.overdraft() } else { entry.recoverable };
         if debit.is_forced() {
             let recoverable = entry.recoverable.saturating_add(debit.amount);
             self.lend(id, Bounded { recoverable, ..entry }, debit.amount)?;
-        } else if self.credit_needed(id, entry, debit.amount) <= allowed.0.into() {
+        } else if self.credit_needed(id, entry, debit.amount) <= entry.recoverable.0.into() {
             self.lend_for(id, debit.amount)?;
         } else {
             return Ok(false);

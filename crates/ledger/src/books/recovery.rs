@@ -19,6 +19,17 @@ const UNOPENED: &str = "no event tells that wallet's asset; give a full export, 
 const NO_HOLD: Breach = Breach("its hold is not active");
 const PART_OF_GROUP: &str = "the events lack other members of its group";
 
+/// Where a recovered debit's money may come from, besides its wallet's own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Funding {
+    /// Its wallet's present overdraft. A leader proposes no more than this.
+    Overdraft,
+    /// The most that its wallet has ever owed or been allowed to, which earlier releases' logs rest on.
+    AnyCredit,
+    /// A loan of whatever it lacks, after a [`Recovered::Lending`].
+    Loan,
+}
+
 impl Books {
     /// The override that marks a restored shard until an operator resets it.
     pub const RECOVERING: &str = "recovering";
@@ -91,15 +102,15 @@ impl Books {
     ) -> Result<(), Breach> {
         require(self.version() >= VERSION_19, "a recovery before version 19")?;
         require(self.is_recovering(), "the cluster is not recovering from a restore")?;
-        let mut lends = false;
-        outcomes.iter().try_for_each(|outcome| self.recover_one(outcome, &mut lends, archive))
+        let mut funding = Funding::AnyCredit;
+        outcomes.iter().try_for_each(|outcome| self.recover_one(outcome, &mut funding, archive))
     }
 
-    /// Applies one of them. `lends` says whether a [`Recovered::Lending`] has come before it.
+    /// Applies one of them, which may change the `funding` of those that follow.
     pub(crate) fn recover_one(
         &mut self,
         outcome: &Recovered,
-        lends: &mut bool,
+        funding: &mut Funding,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         require(outcome.version() <= self.version(), "it needs the upgrade to be finalized")?;
@@ -121,9 +132,9 @@ impl Books {
                     it.membership().is_some() && !matches!(step, Step::Rejected(_))
                 };
                 require(!parts.iter().any(is_part), PART_OF_GROUP)?;
-                self.recover_transfer(parts, tally, *lends, archive)
+                self.recover_transfer(parts, tally, *funding, archive)
             }
-            Recovered::Group(ref members) => self.recover_group(members, *lends, archive),
+            Recovered::Group(ref members) => self.recover_group(members, *funding, archive),
             Recovered::Bounded(id, bounds, at_ms) => {
                 check_version_time(at_ms)?;
                 require(self.wallet(id).is_some(), UNOPENED)?;
@@ -141,7 +152,7 @@ impl Books {
                 Ok(())
             }
             Recovered::Lending => {
-                *lends = true;
+                *funding = Funding::Loan;
                 Ok(())
             }
             Recovered::Unrecorded(..) | Recovered::Debts(_) => Ok(()),
@@ -152,7 +163,7 @@ impl Books {
     fn recover_group(
         &mut self,
         members: &[Decision],
-        lends: bool,
+        funding: Funding,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         let firsts = Vec::from_iter(members.iter().filter_map(|(parts, _)| parts.first()));
@@ -163,17 +174,19 @@ impl Books {
         require(is_whole && firsts.iter().all(|(_, step)| is_accepted(step)), PART_OF_GROUP)?;
         let (mut copy, mut added) = self.scratch_copy(archive);
         for (parts, tally) in members {
-            copy.recover_transfer(parts, *tally, lends, &mut added)?;
+            copy.recover_transfer(parts, *tally, funding, &mut added)?;
         }
         drop((copy, added));
-        members.iter().try_for_each(|(parts, it)| self.recover_transfer(parts, *it, lends, archive))
+        members
+            .iter()
+            .try_for_each(|(parts, it)| self.recover_transfer(parts, *it, funding, archive))
     }
 
     fn recover_transfer(
         &mut self,
         parts: &[(Transfer, Step)],
         tally: Option<Tally>,
-        lends: bool,
+        funding: Funding,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         if let [(lost, step @ Step::Reverted(Reason::Superseded, _))] = parts {
@@ -194,6 +207,7 @@ impl Books {
         let is_open = self.unpayable(whole.id.wallet, whole.asset()).is_none();
         require(is_open, "its wallet is closed, or has another asset")?;
         let hold = whole.captured_hold().map(|id| self.hold(&id).cloned().ok_or(NO_HOLD));
+        let lends = funding == Funding::Loan;
         let hold = match hold.transpose() {
             hold if lends => hold.ok().flatten().filter(|it| whole.amount <= it.remaining),
             hold => hold?,
@@ -210,7 +224,9 @@ impl Books {
             }
             (None, Some(payer)) if whole.is_forced() || may_owe(payer) => {
                 require(!whole.is_hold() || matches!(step, Step::Held(_)), INCOMPLETE.0)?;
-                require(self.lend_for_recovered(payer, whole)?, SHORT.0)?
+                let is_funded =
+                    funding == Funding::AnyCredit || self.is_funded(payer, whole, archive);
+                require(is_funded && self.lend_for_recovered(payer, whole)?, SHORT.0)?
             }
             (None, Some(payer)) => require(whole.amount <= self.unheld(payer), SHORT.0)?,
             (None, None) => require(
