@@ -10,7 +10,7 @@
 2. Refunds that only their payees have recorded. A recorded refund's tally may count them already.
 3. The lanes, up to a store's last 2.5 s. A payer who is short once no money moves is lent what it lacks.
 4. Other payments that only their payees have recorded, debits without an end, and then the ends of the holds that those capture.
-5. The last 2.5 s, as an ordinary run would, and the closings.
+5. The last 2.5 s, without the outcomes that would need a guess or a loan, and the closings.
 
 | Option | Why not, or why |
 |---|---|
@@ -26,7 +26,7 @@
 **What the seeded histories found** in this design, before it ran on a real cluster or soon after.
 
 - A source lists only the first receipts of a channel, and drops none while a return waits behind a doubt. Two channels could so hide each other's next doubt for good. A leader now also lists the receipts that wait at it.
-- Lending a wallet up to the most that it had ever owed hid debts. At version 20 a recovered payment may use only the overdraft. The first try did the same for holds, and stopped at a takeover by a wallet in debt.
+- Lending a wallet up to the most that it had ever owed hid debts. A recovered debit may use only the overdraft. That stopped at a takeover by a wallet in debt, and exempting all holds was [bug 601](bugs/bug-601-recovery-lends-an-ended-overdraft.md).
 - An upper half whose first events were missing, and whose others were all recent, kept its gap through the last run.
 
 **Memory.** The input is sorted in a file without a name, and read twice. The first reading keeps only payments that are under way, came back or are told in part, and one entry for each wallet. Four shards of one replica, in a development build on four crowded cores:

@@ -82,7 +82,8 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
     if mode == Mode::PastGaps {
         driver.pass_gaps(&mut lanes).await?;
     }
-    driver.drive(&mut lanes, Rule::Exact).await?;
+    let rule = if mode == Mode::PastGaps { Rule::Skipping } else { Rule::Exact };
+    driver.drive(&mut lanes, rule).await?;
     driver.await_escrow().await?;
     driver.close_wallets(&mut lanes).await?;
     driver.leave_out_the_rest(lanes).await?;

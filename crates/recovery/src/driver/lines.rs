@@ -23,6 +23,8 @@ pub(super) enum Rule {
     Exact,
     /// The outcome is sent again with [`Recovered::Lending`]. If even that is refused, it is named and dropped.
     Lenient,
+    /// The outcome is left out, as is one without an end. That only leaves its payer more for those that follow.
+    Skipping,
 }
 
 /// Outcomes for one restored shard that must keep their order.
@@ -34,8 +36,8 @@ pub(super) struct Line<'a> {
     misfit: Option<String>,
     /// Whether it has been refused, and is not to be tried again.
     is_refused: bool,
-    /// Whether its next request lends.
-    lends: bool,
+    /// Whether its next request is the last try for its first outcome.
+    is_last_try: bool,
     /// The round in which it was last sent.
     sent_in: u64,
 }
@@ -59,7 +61,15 @@ impl Source<'_> {
 impl<'a> Line<'a> {
     fn new(shard: ShardId, source: Option<Source<'a>>) -> Self {
         let items = VecDeque::new();
-        Self { shard, items, source, misfit: None, is_refused: false, lends: false, sent_in: 0 }
+        Self {
+            shard,
+            items,
+            source,
+            misfit: None,
+            is_refused: false,
+            is_last_try: false,
+            sent_in: 0,
+        }
     }
 
     /// A line for each lane. A parent comes before its halves.
@@ -182,8 +192,8 @@ impl<S: Shards> Driver<'_, S> {
             }
             let now_ms = self.shards.now_ms();
             quiet = if self.escrow.is_moving(now_ms, false)? { 0 } else { quiet + 1 };
-            if quiet >= quiet_max && rule == Rule::Lenient {
-                lines.iter_mut().for_each(|it| it.lends = it.is_busy());
+            if quiet >= quiet_max && rule != Rule::Exact {
+                lines.iter_mut().for_each(|it| it.is_last_try = it.is_busy());
                 continue;
             }
             // Money may arrive unseen behind a receipt that a doubt holds up.
@@ -202,12 +212,18 @@ impl<S: Shards> Driver<'_, S> {
         while line.items.len() < RECOVERY_WORK_MAX {
             let Some(next) = source.lane.peek()? else { break };
             let (number, is_gap) = (next.number(), matches!(next, Entry::Gap(_)));
-            let is_exact = matches!(next, Entry::Outcome(it) if !it.is_endless());
-            let is_due =
-                if rule == Rule::Exact { is_exact } else { !source.is_recent(number, is_gap) };
+            let is_due = match rule {
+                Rule::Exact => matches!(next, Entry::Outcome(it) if !it.is_endless()),
+                Rule::Lenient => !source.is_recent(number, is_gap),
+                Rule::Skipping => matches!(next, Entry::Outcome(_)),
+            };
             let item = match source.lane.next_if(|_| is_due && (has_begun || is_gap))? {
                 None => break,
-                Some(Entry::Outcome(item)) if rule == Rule::Exact => Some(item),
+                Some(Entry::Outcome(item)) if rule == Rule::Skipping && item.is_endless() => {
+                    self.report.leave_out(&item, true);
+                    None
+                }
+                Some(Entry::Outcome(item)) if rule != Rule::Lenient => Some(item),
                 Some(entry) => self.pass(entry),
             };
             if let Some(mut item) = item {
@@ -230,7 +246,8 @@ impl<S: Shards> Driver<'_, S> {
             line.sent_in = round;
             // The largest group needs the room of the arrivals, which are sent again.
             request.truncate(RECOVERY_WORK_MAX.saturating_sub(1 + line.items[0].outcome.work()));
-            request.extend(line.lends.then_some((Recovered::Lending, true)));
+            let lends = line.is_last_try && rule == Rule::Lenient;
+            request.extend(lends.then_some((Recovered::Lending, true)));
             sent.push((index, request.len()));
             let batch = line.batch(request.len());
             request.extend(batch.map(|it| (it.outcome.clone(), !self.pays_unpayable(it))));
@@ -239,10 +256,10 @@ impl<S: Shards> Driver<'_, S> {
         let mut has_changed = self.escrow.update(&mut replies, self.shards.now_ms());
         for (index, skipped) in sent {
             let line = &mut lines[index];
-            let has_lent = std::mem::take(&mut line.lends);
+            let mut was_last_try = std::mem::take(&mut line.is_last_try);
             for fit in replies[usize::from(line.shard)].fits.drain(..).skip(skipped) {
                 let is_misfit = matches!(fit, Fit::Short | Fit::Refused(_));
-                let is_dropped = has_lent || planted::bug("recovery-skips-a-misfit");
+                let is_dropped = was_last_try || planted::bug("recovery-skips-a-misfit");
                 if is_misfit && !is_dropped {
                     let (item, is_refused) = (&line.items[0], fit != Fit::Short);
                     let why = self.explain(item, fit);
@@ -250,13 +267,18 @@ impl<S: Shards> Driver<'_, S> {
                         self.report.refused.push((item.name(), why.clone()));
                     }
                     line.is_refused = is_refused && rule == Rule::Exact;
-                    line.lends = is_refused && rule == Rule::Lenient;
+                    line.is_last_try = is_refused && rule != Rule::Exact;
                     line.misfit = Some(why);
                     has_changed |= is_refused;
                     break;
                 }
                 let item = line.items.pop_front().expect("it was sent");
                 (line.misfit, has_changed) = (None, true);
+                if is_misfit && rule == Rule::Skipping {
+                    self.report.leave_out(&item, true);
+                    break;
+                }
+                was_last_try &= rule == Rule::Lenient;
                 self.count(&item, fit);
             }
         }

@@ -238,6 +238,24 @@ fn an_ordinary_run_changes_no_outcome_and_says_so_if_it_lacks_an_old_one() {
     });
 }
 
+/// Bug 602. An outage of the store makes its last seconds older than the 5 s that a disaster may cost.
+#[test]
+fn the_last_run_applies_the_recent_outcomes_that_lack_nothing() {
+    for_each_seed(|seed, rng| {
+        let history = History::new(rng, true);
+        let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
+        given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+        let needs_nothing = |(part, step, _): &(&Transfer, &Step, u64)| match step {
+            Step::Completed => part.payer().is_none(),
+            _ => matches!(step, Step::Rejected(_)),
+        };
+        for (part, ..) in given.steps().filter(needs_nothing) {
+            let id = part.part_id();
+            assert_eq!(status(&restored.shards, &id), status(&history.truth, &id), "{id}");
+        }
+    });
+}
+
 #[test]
 fn the_last_run_loses_no_old_outcome_that_is_recorded_and_names_what_it_guesses() {
     for_each_seed(|seed, rng| {
