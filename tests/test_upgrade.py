@@ -10,7 +10,7 @@ import httpx
 import pytest
 from conftest import BINARY
 from released.cluster import LAST_RELEASE, PATIENCE_S, build, wait_until
-from released.fleet import SUBNET, Fleet, paying_over_http, repeating
+from released.fleet import SHARDS, SUBNET, Fleet, paying_over_http, repeating
 from released.record import ask
 from test_released import stored_bytes
 
@@ -330,3 +330,15 @@ def test_both_releases_ship_to_one_store_and_read_it(tmp_path):
         assert new.report("store", "attach", *store)["shards"][0]["id"]
         new.run("store", "fetch", *store, "fetched")
         assert_whole(new)
+
+
+@pytest.mark.xdist_group(LAST_RELEASE)
+def test_it_is_finalized_with_a_cluster_file_from_before_a_doubling(tmp_path):
+    """Bug 603."""
+    with founded(tmp_path, (build(LAST_RELEASE), BINARY)) as (old, new, _):
+        (tmp_path / "first.toml").write_text((tmp_path / "cluster.toml").read_text())
+        old.run("reshard", f"--shards={2 * SHARDS}")
+        for machine in old.machines:
+            new.restart(machine)
+            new.wait_until_healthy()
+        assert new.report("upgrade", "finalize", "--cluster=first.toml")["state"] == "finalized"

@@ -79,7 +79,7 @@ struct Machine {
 
 pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
     let options = remote.options()?;
-    let client = remote.connect_with(options.clone()).await?;
+    let client = remote.connect_to_all_shards().await?;
     let (report, must_be_done) = match command {
         Command::Status => (look(&client, &options, false).await?, false),
         Command::Finalize { cut_off_clients } => {
