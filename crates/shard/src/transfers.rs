@@ -332,11 +332,12 @@ impl Transfers {
         !self.inflight.contains(id) && !has_ended(cx, id)
     }
 
-    /// Why the ID in a query may yet pay its payee, if no transfer has been accepted under it.
-    fn hope(&self, cx: &Context, FundingQuery { id, payee, .. }: &FundingQuery) -> Option<Hope> {
-        match self.admission.waiter_pays(id, *payee) {
-            Some(pays) => pays.then_some(Hope::Waiting),
-            None => self.is_unused(cx, id).then_some(Hope::Unused),
+    /// Why this ID may yet bring money, if no transfer has been accepted under it. Whom a waiting one pays does
+    /// not matter: it may stand for its group, or be refused and leave the ID to another.
+    fn hope(&self, cx: &Context, id: &TransferId) -> Option<Hope> {
+        match self.admission.is_waiting(id) {
+            true => Some(Hope::Waiting),
+            false => self.is_unused(cx, id).then_some(Hope::Unused),
         }
     }
 
@@ -700,17 +701,19 @@ impl Transfers {
         query: FundingQuery,
         confirmed: bool,
     ) {
-        // A rejection that has not committed may be lost, and leave the ID to a resend.
-        let is_being_rejected = self.inflight.is_unaccepted(&query.id)
-            && !self.admission.is_waiting(&query.id)
-            && !has_ended(cx, &query.id);
-        let hope = self.hope(cx, &query).or(is_being_rejected.then_some(Hope::Waiting));
-        let coming = self.await_funding(cx.now, commons, &query, hope);
+        let hope = self.hope(cx, &query.id);
+        let mut coming = self.await_funding(cx.now, commons, &query, hope);
+        // A decision that has not committed may be lost, and leave the ID to a resend. Nor has the rest of its
+        // group sent any money yet.
+        if coming.is_none() && !has_ended(cx, &query.id) {
+            commons.proposer.mark_urgent();
+            coming = Some(Amount::ZERO);
+        }
         self.send_queries(cx, commons);
         let news = if hope == Some(Hope::Unused) {
             Some(DelayNews::Unused)
         } else {
-            (coming.is_none() && has_ended(cx, &query.id)).then_some(DelayNews::Ended)
+            coming.is_none().then_some(DelayNews::Ended)
         };
         let notice =
             news.map(|news| DelayNotice { id: query.id.clone(), payee: query.payee, news });
@@ -738,15 +741,13 @@ impl Transfers {
             } else {
                 // Its payee has counted the amount since it was accepted. A "no" needs no read index,
                 // because a rejection commits only if this is still the leader.
-                let hope = self.hope(cx, &query);
+                let hope = self.hope(cx, &query.id);
                 let coming = self.await_funding(cx.now, commons, &query, hope);
                 self.admission.take_reply(cx.now, &query, coming.map(|_| Amount::ZERO));
                 if hope == Some(Hope::Unused) {
                     self.admission.note_funding_unused(&query.id, query.payee);
-                } else if coming.is_none()
+                } else if coming.is_none() {
                     // For the same reason, it is enough that its decision has been made here.
-                    && (!self.is_undecided(cx, &query.id) || has_ended(cx, &query.id))
-                {
                     self.admission.note_funding_ended(cx.now, &query.id, query.payee);
                 }
             }

@@ -17,10 +17,10 @@ const GRACE: Duration = Duration::from_millis(20);
 /// When a query that has no reply is made again. It may have been lost with its link.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
-/// Why an ID may yet bring money to a wallet, although no transfer has been accepted under it.
+/// Why an ID may yet bring money to a wallet, although no accepted transfer is bringing any under it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hope {
-    /// Its transfer waits in its line, or for the commit of its rejection.
+    /// Its transfer waits in its line, or for the commit of its decision. It may stand for a group.
     Waiting,
     /// It is unused. Its transfer may have been refused, here or anywhere on its way, or may not have come yet.
     Unused,

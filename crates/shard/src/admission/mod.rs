@@ -26,7 +26,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tollgate_ledger::{Account, Amount, Books, Posting, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
 use tollgate_wire::{Refusal, Settings, Trial};
@@ -116,8 +116,7 @@ pub(crate) struct Admission {
     /// When each line is next reviewed.
     agenda: BTreeSet<(Instant, WalletId)>,
     queries: Vec<FundingQuery>,
-    /// The payees of each waiting transfer.
-    waiting: HashMap<TransferId, Vec<WalletId>>,
+    waiting: HashSet<TransferId>,
 }
 
 impl Admission {
@@ -127,7 +126,7 @@ impl Admission {
             lines: HashMap::default(),
             agenda: BTreeSet::new(),
             queries: Vec::new(),
-            waiting: HashMap::default(),
+            waiting: HashSet::default(),
         }
     }
 
@@ -252,7 +251,7 @@ impl Admission {
     /// Puts a transfer in its wallet's line.
     pub fn join(&mut self, now: Instant, submission: Submission, permit: Permit) {
         let wallet = submission.transfer.id.wallet;
-        self.waiting.insert(submission.transfer.id.clone(), submission.transfer.payees().collect());
+        self.waiting.insert(submission.transfer.id.clone());
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.fundings.name(submission.fundings());
         line.join(Waiter::new(now, submission, permit));
@@ -260,12 +259,7 @@ impl Admission {
     }
 
     pub fn is_waiting(&self, id: &TransferId) -> bool {
-        self.waiting.contains_key(id)
-    }
-
-    /// Whether the transfer with this ID pays `payee`, if it is waiting.
-    pub fn waiter_pays(&self, id: &TransferId, payee: WalletId) -> Option<bool> {
-        self.waiting.get(id).map(|payees| payees.contains(&payee))
+        self.waiting.contains(id)
     }
 
     /// The shard of an ID that `payee`'s waiters name has said that it is unused.
@@ -431,7 +425,8 @@ impl Admission {
     fn prospect(&mut self, now: Instant, submission: &Submission, peers: &Peers) -> Prospect {
         let (wallet, since) = (submission.transfer.id.wallet, submission.sender.since);
         let mut best = Prospect::Nothing;
-        for id in submission.fundings() {
+        // One that names itself would wait for ever.
+        for id in submission.fundings().iter().filter(|&id| *id != submission.transfer.id) {
             let shard = peers.shard_of(id.wallet);
             let fundings = &mut self.line(wallet).fundings;
             let prospect =
