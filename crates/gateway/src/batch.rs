@@ -17,6 +17,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::task::coop::{consume_budget, unconstrained};
 use tollgate_client::Client;
 use tollgate_ledger::WalletId;
+use tollgate_wire::Trial;
 
 use self::payer::{Payer, Row, Step};
 use crate::{
@@ -129,8 +130,12 @@ async fn send(
                 return None;
             }
             Step::Send => (Ok(row.submission.send(&hasty)), None),
-            Step::Try(trial) => (Ok(row.submission.on_trial(trial).send(&hasty)), Some(row)),
+            Step::Try(trial) => (Ok(trial.send(&hasty)), Some(row)),
             Step::Refuse(problem) => {
+                if row.was_tried {
+                    // If this is lost, the place ends by itself.
+                    row.submission.on_trial(Trial::Withdrawal).send(client);
+                }
                 let id = Some(Box::new(Text(row.submission.transfer.id)));
                 (Err(Problem { id, ..problem.without_effect() }), None)
             }
@@ -166,7 +171,7 @@ async fn send(
         if refunded.contains(&transfer.id) {
             payments.entry(transfer.id.clone()).or_insert(index);
         }
-        let row = Row { index, submission, refunded: payment, is_short: false };
+        let row = Row { index, submission, refunded: payment, is_short: false, was_tried: false };
         let funded = funded_by(&row);
         match payers.get_mut(&row.submission.transfer.id.wallet) {
             Some(payer) => payer.hold(row),

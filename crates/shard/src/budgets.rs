@@ -34,7 +34,7 @@ pub(crate) const NOTICES_MAX: usize = 32_768;
 pub(crate) const NOTICE_BYTES: usize = 128;
 /// What those and all the classes come to.
 const TOTAL_BYTES: usize =
-    (293 << 20) + IN_FLIGHT_MAX * IN_FLIGHT_BYTES + NOTICES_MAX * NOTICE_BYTES;
+    (317 << 20) + IN_FLIGHT_MAX * IN_FLIGHT_BYTES + NOTICES_MAX * NOTICE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Class {
@@ -66,6 +66,8 @@ pub(crate) enum Class {
     ThrottledPayment,
     /// The place in its line of one that has been told to try again.
     KeptPlace,
+    /// The place of a batch's row that waits in its gateway.
+    RowPlace,
 }
 
 impl Class {
@@ -82,6 +84,8 @@ impl Class {
             Self::FundedPayment | Self::PaymentAfterFunding => 40 << 20,
             Self::UnfundedPayment => 32 << 20,
             Self::ThrottledPayment | Self::KeptPlace => 8 << 20,
+            // One wallet can have a whole batch placed.
+            Self::RowPlace => 24 << 20,
             Self::History => 16 << 20,
             // Lookups that wait for one transfer are all answered in the turn that decides it.
             Self::Lookup | Self::Wallets => 8 << 20,

@@ -156,7 +156,7 @@ impl Transfers {
     }
 
     pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
-        self.admission.trim();
+        self.admission.trim(cx.now);
         self.groups.trim();
         self.payees.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
@@ -195,6 +195,37 @@ impl Transfers {
         submission: Submission,
     ) -> Result<(), Refusal> {
         check_transfer(cx.books, &submission.transfer, &submission.after)?;
+        match submission.trial() {
+            Some(_) => self.submit_trial(cx, commons, submission),
+            None => self.submit_checked(cx, commons, submission),
+        }
+    }
+
+    #[inline(never)]
+    fn submit_trial(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        submission: Submission,
+    ) -> Result<(), Refusal> {
+        let (row, trial) = (&submission.transfer, submission.trial().expect("it is on trial"));
+        if trial == Trial::Withdrawal {
+            self.admission.withdraw_rows(cx.now, row);
+            return Err(Refusal::FundsPending(None));
+        }
+        self.admission.link_row(cx.now, row, trial);
+        let id = row.id.clone();
+        self.submit_checked(cx, commons, submission)
+            .inspect_err(|_| self.admission.break_chain(&id))
+    }
+
+    #[inline(always)]
+    fn submit_checked(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        submission: Submission,
+    ) -> Result<(), Refusal> {
         let id = &submission.transfer.id;
         // A member only asks, and a later leader may have decided its group.
         let is_member = submission.transfer.membership().is_some();
@@ -270,9 +301,12 @@ impl Transfers {
         if let Err(refusal) = token.and_then(|()| commons.check_open()) {
             return Vetted::Refuse(refusal);
         }
-        if let Some(Trial::Behind(earlier)) = submission.trial()
-            && self.is_undecided(cx, earlier)
-        {
+        let must_fail = submission.trial().is_some_and(|trial| match trial {
+            Trial::First | Trial::Leaving(..) => false,
+            Trial::Behind(earlier) => self.is_undecided(cx, earlier),
+            Trial::Place(_) | Trial::Withdrawal => true,
+        });
+        if must_fail {
             return Vetted::Refuse(Refusal::FundsPending(None));
         }
         let Submission { transfer, sender, .. } = submission;
@@ -407,7 +441,13 @@ impl Transfers {
         submission: Submission,
         refusal: Refusal,
     ) {
-        cx.counters.refused += u64::from(submission.trial().is_none());
+        match (submission.trial(), &refusal) {
+            (None, _) => cx.counters.refused += 1,
+            (Some(_), Refusal::FundsPending(_)) => {
+                self.admission.place_row(cx.now, &submission, &mut commons.budgets);
+            }
+            (Some(_), _) => self.admission.break_chain(&submission.transfer.id),
+        }
         cx.answer(submission.sender.caller, Err(refusal));
         self.free(cx, commons, &submission.transfer);
     }
@@ -430,6 +470,7 @@ impl Transfers {
         commons: &mut Commons,
         submission: Submission,
     ) -> Result<(), Refusal> {
+        self.admission.forget_row(cx.now, &submission.transfer);
         let bytes = follow_up_bytes(&submission.transfer, &submission.after);
         let is_stuck = commons.peers.is_stuck(cx.books, &submission.transfer);
         let mut inquiry = submission.into_resend();
@@ -500,6 +541,7 @@ impl Transfers {
         let displaced = self.interrupt(cx, commons, &id);
         if !self.inflight.contains(&id) {
             self.retention.note_accepted(&id);
+            self.admission.forget_row(cx.now, &transfer);
             self.inflight.open(id, None);
             commons.reject(cx.now, caller, &transfer, Reason::Cancelled, None);
         }

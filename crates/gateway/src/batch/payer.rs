@@ -7,6 +7,9 @@
 //!
 //! Many rows are on trial at once, and any may be refused on its way, or have been decided before. So no trial
 //! relies on another: each says how much the earlier ones may need, and is paid only if it leaves that.
+//!
+//! A row that waits here must not lose its money to another request either. So its shard keeps its place in its
+//! wallet's line from its first trial on. One that cannot be tried yet asks for the place alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,12 +35,15 @@ pub(super) struct Row {
     pub refunded: Option<usize>,
     /// Whether a trial has shown that it needs a funding.
     pub is_short: bool,
+    /// Whether its shard may be keeping a place for it.
+    pub was_tried: bool,
 }
 
 /// What to do with a row.
 pub(super) enum Step {
     Send,
-    Try(Trial<'static>),
+    /// Send this copy, which is on trial.
+    Try(Submission),
     /// Answer it without sending it. The caller can send it again as it is.
     Refuse(Problem),
 }
@@ -51,7 +57,7 @@ pub(super) struct Payer {
     denial: Option<Problem>,
     /// The rows that wait here.
     rows: BTreeMap<usize, Row>,
-    /// How many are on trial, and the first of those.
+    /// How many are on trial, and the first of those that may be paid.
     trials: usize,
     first_trial: Option<usize>,
     /// The first row whose trial has ended with an answer that decides nothing.
@@ -126,7 +132,7 @@ impl Payer {
             } else if !has_earlier(&self.unanswered) && !is_undecided {
                 steps.push((row, Step::Send));
                 continue;
-            } else if self.may_try(&row) {
+            } else if self.may_try(&row) || !row.was_tried {
                 self.hold(row);
                 self.begin_trials(&mut steps);
                 break;
@@ -155,30 +161,37 @@ impl Payer {
     }
 
     fn begin_trials(&mut self, steps: &mut Vec<(Row, Step)>) {
-        let most = if self.first_trial.is_some() { RETRIALS_MAX } else { usize::MAX };
-        self.first_trial = self.rows.keys().next().copied();
+        let is_retrial = self.rows.values().next().is_some_and(|it| it.was_tried);
+        let most = if is_retrial { RETRIALS_MAX } else { usize::MAX };
+        self.first_trial = None;
+        let (mut previous, mut may_pay) = (None, true);
         let (mut needed, mut holds, mut payments) =
             (Amount::ZERO, HashSet::default(), HashSet::default());
         while self.trials < most
-            && let Some((_, row)) = self.rows.pop_first()
+            && let Some((_, mut row)) = self.rows.pop_first()
         {
             // Rows also compete for what is left of a hold, or of a payment that they refund.
             let transfer = &row.submission.transfer;
             let refunded = transfer.refund_of().map(|it| it.transfer.clone());
             let has_no_rival = transfer.drawn_hold().is_none_or(|it| holds.insert(it))
                 && refunded.is_none_or(|it| payments.insert(it));
-            if !has_no_rival || !self.may_try(&row) {
-                return self.hold(row);
-            }
-            let trial = if self.trials == 0 { Trial::First } else { Trial::Leaving(needed) };
+            may_pay &= has_no_rival && self.may_try(&row);
+            let trial = match &previous {
+                _ if !may_pay && is_retrial => return self.hold(row),
+                _ if !may_pay => Trial::Place(previous.as_ref()),
+                Some(previous) => Trial::Leaving(needed, previous),
+                None => {
+                    self.first_trial = Some(row.index);
+                    Trial::First
+                }
+            };
+            let step = Step::Try(row.submission.on_trial(trial));
             // Nobody here knows how much a sweep needs.
-            let is_last = transfer.up_to().is_some();
+            may_pay &= transfer.up_to().is_none();
             needed = needed.saturating_add(transfer.amount);
-            self.trials += 1;
-            steps.push((row, Step::Try(trial)));
-            if is_last {
-                return;
-            }
+            previous = Some(transfer.id.clone());
+            (row.was_tried, self.trials) = (true, self.trials + 1);
+            steps.push((row, step));
         }
     }
 }

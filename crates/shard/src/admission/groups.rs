@@ -39,13 +39,14 @@ impl Admission {
         like: Option<&Transfer>,
         budgets: &mut Budgets,
     ) {
-        let terms = like.and_then(|it| self.lines.get_mut(&it.id.wallet)?.kept_terms(it));
+        let terms = like.and_then(|it| self.lines.get_mut(&it.id.wallet)?.kept(it));
+        let terms = terms.map(|kept| (kept.delay, kept.until));
         let vacated = terms.and_then(|(delay, until)| {
             let line = self.lines.get_mut(&member.id.wallet)?;
             line.vacate(&member.id, |waiter| waiter.kept(delay, until, budgets))
         });
         match vacated {
-            Some(waiter) => _ = self.leave(waiter),
+            Some(waiter) => _ = self.leave(waiter.submission),
             None => _ = self.remove(now, &member.id),
         }
     }

@@ -19,7 +19,7 @@ use std::{
 
 use foldhash::HashMap;
 use tollgate_ledger::{Key, TokenId, Transfer, TransferId};
-use tollgate_speculation::Mode;
+use tollgate_speculation::{Mode, Obstacle};
 
 use super::{
     fundings::Fundings,
@@ -72,7 +72,16 @@ pub(super) struct Kept {
     pub delay: Delay,
     pub placed_at: Instant,
     pub until: Instant,
+    /// Whether it is a batch's [row](super::rows).
+    pub is_for_row: bool,
     pub _permit: Permit,
+}
+
+impl Kept {
+    pub fn for_row(row: &Transfer, placed_at: Instant, until: Instant, _permit: Permit) -> Self {
+        let delay = Delay::Blocked(Obstacle::PendingFunds);
+        Self { transfer: row.clone(), delay, placed_at, until, is_for_row: true, _permit }
+    }
 }
 
 impl Place {
@@ -139,16 +148,17 @@ impl Line {
         self.push_place(Place::Taken(waiter));
     }
 
-    /// Keeps the place that is being visited.
+    /// Keeps the place that is being visited, or else the last.
     pub fn keep(&mut self, kept: Kept) {
-        self.kept.insert(kept.transfer.clone(), self.visiting);
+        let number = if self.is_in_step { self.visiting } else { self.last + 1 };
+        self.kept.insert(kept.transfer.clone(), number);
         self.push_place(Place::Kept(kept));
     }
 
-    /// If a place is kept for this transfer: what it was waiting for, and until when.
-    pub fn kept_terms(&mut self, transfer: &Transfer) -> Option<(Delay, Instant)> {
+    /// The place that is kept for this transfer.
+    pub fn kept(&mut self, transfer: &Transfer) -> Option<&Kept> {
         match self.place(*self.kept.get(transfer)?, transfer) {
-            Place::Kept(kept) => Some((kept.delay, kept.until)),
+            Place::Kept(kept) => Some(kept),
             Place::Taken(_) => None,
         }
     }
@@ -203,6 +213,32 @@ impl Line {
         };
         self.reserved_by_all.remove(place.transfer());
         place.into_waiter()
+    }
+
+    /// Ends those of the places that are kept for rows which `is_ended` picks.
+    pub fn drop_rows(&mut self, is_ended: impl Fn(&Kept) -> bool) {
+        let mut stays = |place: &Place| match place {
+            Place::Kept(kept) if kept.is_for_row && is_ended(kept) => {
+                self.kept.remove(&kept.transfer);
+                self.reserved_by_all.remove(&kept.transfer);
+                false
+            }
+            Place::Taken(_) | Place::Kept(_) => true,
+        };
+        self.visited.retain(|(_, place)| {
+            let stays = stays(place);
+            if !stays {
+                self.reserved_by_visited.remove(place.transfer());
+            }
+            stays
+        });
+        let mut index = 0;
+        self.rest.retain(|(_, place)| {
+            let stays = stays(place);
+            self.unvisited -= usize::from(!stays && index < self.unvisited);
+            index += usize::from(stays);
+            stays
+        });
     }
 
     /// Every transfer that has a place, whether it waits there or the place is kept for it.

@@ -10,6 +10,7 @@
 //! | `waiter` | One waiting transfer, and when to give up on it |
 //! | `line` | One wallet's waiting transfers in order |
 //! | `groups` | The places of a group's members |
+//! | `rows` | The places of a batch's rows |
 //! | `reservations` | The money that they reserve |
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
 //! | `refused_holds` | Which authorisations have been told to try again, for their captures |
@@ -19,6 +20,7 @@ mod groups;
 mod line;
 mod refused_holds;
 mod reservations;
+mod rows;
 mod waiter;
 
 use std::{
@@ -117,6 +119,10 @@ pub(crate) struct Admission {
     agenda: BTreeSet<(Instant, WalletId)>,
     queries: Vec<FundingQuery>,
     waiting: HashSet<TransferId>,
+    /// The last row of each unbroken chain of trials, and when that chain's places end.
+    chains: HashMap<TransferId, Instant>,
+    /// When those of the newest chain end.
+    last_chain: Instant,
 }
 
 impl Admission {
@@ -127,6 +133,8 @@ impl Admission {
             agenda: BTreeSet::new(),
             queries: Vec::new(),
             waiting: HashSet::default(),
+            chains: HashMap::default(),
+            last_chain: now,
         }
     }
 
@@ -142,7 +150,7 @@ impl Admission {
         let mut mode = self.mode(cx.books, speculation, transfer);
         (mode.by, mode.is_impatient) = (sender.caller.token, !handling.wait_for_funds);
         let trial = Trial::of(&transfer.id, after);
-        if let Some(Trial::Leaving(amount)) = trial {
+        if let Some(Trial::Leaving(amount, _)) = trial {
             mode.reserved_by_line = mode.reserved_by_line.saturating_add(amount);
         }
         let dependents = speculation.dependent_count();
@@ -177,7 +185,7 @@ impl Admission {
             Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
             Verdict::Blocked(obstacle)
                 if trial.is_some_and(|it| {
-                    obstacle == Obstacle::Shortfall || matches!(it, Trial::Leaving(_))
+                    obstacle == Obstacle::Shortfall || matches!(it, Trial::Leaving(..))
                 }) =>
             {
                 Ok(Decision::Refused(Refusal::FundsPending(None)))
@@ -218,7 +226,7 @@ impl Admission {
     /// line to be tried there.
     #[inline]
     pub fn kept_delay(&mut self, transfer: &Transfer) -> Option<Delay> {
-        self.lines.get_mut(&transfer.id.wallet)?.kept_terms(transfer).map(|(delay, _)| delay)
+        self.lines.get_mut(&transfer.id.wallet)?.kept(transfer).map(|kept| kept.delay)
     }
 
     /// This transfer may have its money, but has no room to wait.
@@ -254,7 +262,11 @@ impl Admission {
         self.waiting.insert(submission.transfer.id.clone());
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.fundings.name(submission.fundings());
-        line.join(Waiter::new(now, submission, permit));
+        let mut waiter = Waiter::new(now, submission, permit);
+        if waiter.submission.trial().is_some() {
+            waiter.chain_ends = self.chains.get(&waiter.submission.transfer.id).copied();
+        }
+        line.join(waiter);
         self.schedule(wallet, now);
     }
 
@@ -276,7 +288,9 @@ impl Admission {
         }
     }
 
-    pub fn trim(&mut self) {
+    pub fn trim(&mut self, now: Instant) {
+        self.chains.retain(|_, until| now < *until);
+        self.chains.shrink_to(2 * self.chains.len());
         self.waiting.shrink_to(2 * self.waiting.len());
     }
 
@@ -284,7 +298,7 @@ impl Admission {
     pub fn remove(&mut self, now: Instant, id: &TransferId) -> Option<Submission> {
         let waiter = self.lines.get_mut(&id.wallet)?.remove(id)?;
         self.wake(now, id.wallet);
-        Some(self.leave(waiter))
+        Some(self.leave(waiter.submission))
     }
 
     /// The offer or the receipt of this transfer has arrived, or it was accepted here.
@@ -372,6 +386,11 @@ impl Admission {
                     review.short.push(wallet);
                 }
                 match course {
+                    Course::Refuse(refusal @ Refusal::FundsPending(_))
+                        if waiter.chain_ends.is_some() =>
+                    {
+                        Decision::Refused(refusal)
+                    }
                     Course::Refuse(refusal) => {
                         if let Some(kept) =
                             waiter.keep_place(now, delay, &refusal, review.funds_wait, budgets)
@@ -393,10 +412,18 @@ impl Admission {
             }
         };
         self.line(wallet).has_moved = true;
-        Some((self.leave(waiter), decision))
+        let submission = match (&decision, waiter.chain_ends) {
+            (Decision::Refused(Refusal::FundsPending(_)), Some(until)) => {
+                let (submission, kept) = waiter.into_row_place(until);
+                self.line(wallet).keep(kept);
+                submission
+            }
+            _ => waiter.submission,
+        };
+        Some((self.leave(submission), decision))
     }
 
-    fn leave(&mut self, Waiter { submission, .. }: Waiter) -> Submission {
+    fn leave(&mut self, submission: Submission) -> Submission {
         self.waiting.remove(&submission.transfer.id);
         self.line(submission.transfer.id.wallet).fundings.release(submission.fundings());
         submission

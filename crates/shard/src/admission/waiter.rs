@@ -89,6 +89,8 @@ pub(crate) struct Waiter {
     pub(super) retry_at: Instant,
     /// When it got its place in the line, which may have been kept since an earlier sending.
     pub(super) placed_at: Instant,
+    /// If it is a [row](super::rows) on trial: until when its place is kept, should that fail.
+    pub(super) chain_ends: Option<Instant>,
     /// The number of the roll call that it needs, once it has asked for one.
     roll_call: Option<u64>,
     /// How many offers had been [heard](Speculation::offers_heard) when it first found that call over.
@@ -111,6 +113,7 @@ impl Waiter {
             _permit: permit,
             retry_at: now,
             placed_at: now,
+            chain_ends: None,
             roll_call: None,
             offers_heard: None,
         }
@@ -153,8 +156,15 @@ impl Waiter {
             delay,
             placed_at: self.placed_at,
             until,
+            is_for_row: false,
             _permit,
         })
+    }
+
+    /// Gives up a failed trial for a place that is kept `until` then. That needs no new room.
+    pub(super) fn into_row_place(self, until: Instant) -> (Submission, Kept) {
+        let kept = Kept::for_row(&self.submission.transfer, self.placed_at, until, self._permit);
+        (self.submission, kept)
     }
 
     pub(super) fn needs_roll_call(&self) -> bool {

@@ -1,0 +1,88 @@
+//! The places of a batch's rows, which wait in their gateway after a [trial](Trial) has failed.
+//!
+//! A row that had a place while an earlier one had none would overtake that one. So each trial names the one before
+//! it, and gets a place only if that one has one too or is decided. It also inherits that one's time, so the places
+//! of a *chain* end together.
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::{Transfer, TransferId};
+use tollgate_wire::Trial;
+
+use super::{
+    Admission,
+    line::{Kept, Line},
+};
+use crate::{
+    budgets::{Budgets, Class},
+    watcher::Submission,
+};
+
+/// Longer than a gateway holds a row. One that gives up earlier says so.
+const CHAIN_LASTS: Duration = Duration::from_secs(5);
+/// About what a place holds, besides its transfer's details.
+const PLACE_BYTES: usize = 256;
+
+impl Admission {
+    /// Makes a row that has arrived on trial the end of its chain, unless that is broken.
+    pub fn link_row(&mut self, now: Instant, row: &Transfer, trial: Trial) {
+        let inherited = match trial.previous() {
+            Some(previous) => self.chains.remove(previous),
+            None => {
+                // Its time is what tells a chain from others.
+                self.last_chain =
+                    (now + CHAIN_LASTS).max(self.last_chain + Duration::from_nanos(1));
+                Some(self.last_chain)
+            }
+        };
+        match self.row_place(row).or(inherited).filter(|&until| now < until) {
+            Some(until) => _ = self.chains.insert(row.id.clone(), until),
+            None => self.break_chain(&row.id),
+        }
+    }
+
+    /// No later row gets a place on the strength of this one.
+    pub fn break_chain(&mut self, id: &TransferId) {
+        self.chains.remove(id);
+    }
+
+    /// Gives a row whose trial has failed the last place in its line, unless it has one.
+    pub fn place_row(&mut self, now: Instant, row: &Submission, budgets: &mut Budgets) {
+        let Submission { transfer, sender, .. } = row;
+        let (id, wallet) = (&transfer.id, transfer.id.wallet);
+        let Some(&until) = self.chains.get(id) else { return };
+        if self.kept_delay(transfer).is_some() {
+            return;
+        }
+        let bytes = PLACE_BYTES + transfer.details.heap_bytes();
+        let Ok(permit) = budgets.admit_payment(sender.caller, wallet, Class::RowPlace, bytes)
+        else {
+            return self.break_chain(id);
+        };
+        let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
+        line.keep(Kept::for_row(transfer, now, until, permit));
+        self.schedule(wallet, until);
+    }
+
+    /// Ends the places of this row's chain.
+    pub fn withdraw_rows(&mut self, now: Instant, row: &Transfer) {
+        if let Some(until) = self.row_place(row) {
+            self.line(row.id.wallet).drop_rows(|kept| kept.until == until);
+            self.wake(now, row.id.wallet);
+        }
+    }
+
+    /// Ends the place of a row whose ID has been taken in some other way, such as by a cancel.
+    pub fn forget_row(&mut self, now: Instant, row: &Transfer) {
+        if self.row_place(row).is_some() {
+            self.line(row.id.wallet).drop_rows(|kept| kept.transfer.id == row.id);
+            self.wake(now, row.id.wallet);
+        }
+    }
+
+    /// When the place that is kept for this row ends.
+    fn row_place(&mut self, row: &Transfer) -> Option<Instant> {
+        let kept = self.lines.get_mut(&row.id.wallet)?.kept(row)?;
+        kept.is_for_row.then_some(kept.until)
+    }
+}
