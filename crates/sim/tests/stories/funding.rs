@@ -125,7 +125,7 @@ stories! {
         status alice:2                           => reverted, leader_lost
         pay bob carol 50 safe as 1 after alice:1 alice:2 => rejected, insufficient_funds
     "
-    an_id_that_pays_another_is_ignored_and_an_unused_one_stays_so: "
+    an_id_that_pays_another_counts_until_it_is_decided_and_an_unused_one_stays_so: "
         fund alice 100
         fund bob 1
         fund carol 1
@@ -134,11 +134,12 @@ stories! {
         pay dave alice 80 instant                => tentative
         pay alice carol 150 instant              => tentative, depends on dave:1
         send alice carol 20 safe                 # waits for dave's money
-        send bob carol 50 safe after alice:1 alice:2 bob:1
-        heard bob:1                              => rejected, insufficient_funds
+        pay bob carol 50 safe after alice:1 alice:2 bob:1 => refused, FundsPending
         pay bob carol 50 safe after alice:3 bob:3 => refused, FundsPending
         heal
         status dave:1                            => completed
+        pay alice carol 20 safe as 2             => completed
+        pay bob carol 50 safe as 1 after alice:1 alice:2 bob:1 => rejected, insufficient_funds
         pay alice bob 5 safe as 3                => completed
     "
     a_funding_that_is_itself_waiting_is_waited_for: "
