@@ -373,6 +373,20 @@ impl Oracle {
         Ok(())
     }
 
+    /// Whether this lot, or any pending value that was spent to make it, was in a wallet that has had a ceiling.
+    pub(super) fn rests_on_capped_wallet(&self, lot: &Transfer) -> bool {
+        let is_capped = |wallet| self.truth.bounds.capped.contains(&wallet);
+        let (mut spends, mut seen) = (vec![&lot.id], HashSet::default());
+        while let Some(id) = spends.pop() {
+            let beneath = self.attempts.of(id).iter().flat_map(|it| &it.depends_on);
+            if is_capped(id.wallet) && beneath.clone().next().is_some() {
+                return true;
+            }
+            spends.extend(beneath.filter(|&it| seen.insert(it)));
+        }
+        lot.payee().is_some_and(is_capped)
+    }
+
     /// What spent a lot may be reverted only if that attempt never commits, or took too long.
     pub(super) fn check_nothing_reverted_needlessly(&mut self) -> Check {
         for blamed @ (shard, _, id) in &self.attempts.blamed {
