@@ -102,6 +102,48 @@ stories! {
         pay bob carol 50 safe as 2                => completed
         pay bob carol 6 safe as 3 trial after  bob:2 => completed
     "
+    a_named_id_is_awaited_while_it_waits_whomever_it_pays: "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        slow disks of dave by 100ms
+        pay dave alice 80 instant                 => tentative
+        send alice carol 70 safe
+        send bob carol 60 safe after alice:1
+        heard bob:1                               => nothing
+        status alice:1                            => completed
+        status bob:1                              => rejected, insufficient_funds
+    "
+    and_until_its_debit_has_committed: "
+        fund alice 100; fund bob 1; fund carol 1
+        slow disks of alice by 100ms
+        send alice carol 70 safe
+        send bob carol 60 safe after alice:1
+        heard bob:1                               => nothing
+        status bob:1                              => rejected, insufficient_funds
+    "
+    a_spend_does_not_wait_for_itself: "
+        fund bob 1; fund carol 1
+        pay bob carol 60 safe as rent after bob:rent => rejected, insufficient_funds
+    "
+    a_failed_trial_keeps_its_place_until_its_next_sending: "
+        fund alice 100; fund bob 50; fund carol 1
+        pay bob carol 100 safe trial              => refused, FundsPending
+        send bob carol 50 safe
+        pay alice bob 50 safe                     => completed
+        pay bob carol 100 safe as 1               => completed
+        status bob:2                              => rejected, insufficient_funds
+    "
+    or_for_five_seconds: "
+        fund bob 50; fund carol 1
+        pay bob carol 100 safe trial              => refused, FundsPending
+        pay bob carol 50 safe                     => refused, FundsPending
+        wait 5000ms
+        pay bob carol 50 safe as 2                => completed
+    "
+    a_row_gets_no_place_if_an_earlier_one_has_not_arrived: "
+        fund bob 50; fund carol 1
+        pay bob carol 10 safe as tea trial leaving 50 after bob:rent => refused, FundsPending
+        pay bob carol 50 safe as rent                                => completed
+    "
     a_trial_leaves_what_earlier_rows_may_need: "
         fund bob 10; fund carol 1
         pay bob carol 4 safe trial leaving 7      => refused, FundsPending

@@ -145,3 +145,74 @@ async fn nor_does_a_row_that_is_refused_on_trial_lose_its_money() {
     let words = until(async || send_batch(&http, &rows).await, is_through).await;
     assert_eq!(words, ["invalid_key", "funds_pending"]);
 }
+
+/// So slow a cluster that a request can arrive while a funding from another shard is under way.
+async fn start_slow() -> Dev {
+    Dev::start_with(2, 3, |config| config.settings.simulated_rtt_us = 100_000).await
+}
+
+/// Bug 577. The rent is short, and the second capture cannot be tried beside the first. The first is paid at
+/// once, which shows that the rows have reached their shard.
+#[tokio::test]
+async fn no_later_request_passes_a_row_that_waits_for_its_funding() {
+    let dev = start_slow().await;
+    let (http, source) = (Http::new(&dev), dev.wallet(0, 50).await);
+    let (agent, buyer) = (dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    let (shop, landlord) = (dev.wallet(1, 70).await, dev.wallet(1, 0).await);
+    dev.run(&format!("hold authorize --from {shop} --amount 20 --key cart")).await.says(0, "");
+    let capture = |key| {
+        let mut row = row(key, shop, landlord, 10);
+        (row["hold"], row["keep"]) = (json!(format!("{shop}:cart")), json!(true));
+        row
+    };
+    let rows = [
+        row("loan", source, agent, 50),
+        row("loan", agent, buyer, 50),
+        row("sale", buyer, shop, 50),
+        row("rent", shop, landlord, 100),
+        capture("first"),
+        capture("second"),
+    ];
+    let later = async {
+        until(async || dev.finals([landlord]).await, |&[paid]| paid > 0).await;
+        let void = format!("/v1/holds/{shop}:cart/void");
+        tokio::join!(
+            http.post("/v1/transfers", row("later", shop, landlord, 50)),
+            http.post(&void, json!({}))
+        )
+    };
+    let (words, _) = tokio::join!(send_batch(&http, &rows), later);
+    assert!(!words.contains(&"rejected".into()), "{words:?}");
+}
+
+/// Bug 577.
+#[tokio::test]
+async fn rows_that_are_given_up_hold_up_no_other_payment() {
+    let dev = Dev::start(1, 1).await;
+    let (http, bob, shop) = (Http::new(&dev), dev.wallet(0, 10).await, dev.wallet(0, 0).await);
+    let mut rows = [row("rent", bob, shop, 12), row("coffee", bob, shop, 7)];
+    rows[0]["after"] = json!([format!("{bob}:rent")]);
+    assert_eq!(send_batch(&http, &rows).await, ["funds_pending"; 2]);
+    assert_eq!(send_batch(&http, &[row("tea", bob, shop, 10)]).await, ["completed"]);
+}
+
+/// Bug 579. The group's ID is that of its fee, and it waits for a loan that is two payments away.
+#[tokio::test]
+async fn a_spend_that_names_a_group_waits_for_all_its_members() {
+    let dev = start_slow().await;
+    let (http, source) = (Http::new(&dev), dev.wallet(0, 51).await);
+    let (agent, buyer) = (dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    let (shop, house) = (dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    let after = |mut row: Value, wallet: WalletId| {
+        row["after"] = json!([format!("{wallet}:k")]);
+        row
+    };
+    let order = [after(row("k", buyer, house, 1), agent), row("price", buyer, shop, 50)];
+    let (.., spend) = tokio::join!(
+        http.post("/v1/transfers", row("k", source, agent, 51)),
+        http.post("/v1/transfers", after(row("k", agent, buyer, 51), source)),
+        http.post("/v1/transfers/batch", json!({"atomic": true, "transfers": order})),
+        async { send_batch(&http, &[after(row("k", shop, house, 50), buyer)]).await },
+    );
+    assert_ne!(spend, ["rejected"]);
+}
