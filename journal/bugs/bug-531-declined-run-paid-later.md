@@ -10,4 +10,4 @@
 
 **Tests.** `an_amendment_fences_every_earlier_request_although_it_changes_nothing`, `an_amendment_that_is_declined_fences_too_and_is_paid_when_it_is_sent_again`, and one in each client library.
 
-**Cost.** After a declined amendment, other rows must name the `revision` of its answer. Its rows are recorded before a hold has [claimed their keys](bug-530-namesakes-shared-keys.md), so another owner's run can take those, and the amendment then needs `--again`.
+**Cost.** After a declined amendment, other rows must name the `revision` of its answer. At first its rows were recorded under keys that no hold had claimed, which was [bug 591](bug-591-another-firms-row-called-paid.md).

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tollgate_ledger::{Amount, Reason, Repeat, RunId, WalletId};
+use tollgate_ledger::{Amount, Reason, Repeat, WalletId};
 use tollgate_wire::{Balance, Refusal};
 
 use super::{
     RowState, Run, Stop,
-    holds::Holds,
+    holds::{Holds, Namesake},
     plan::{Line, Plan},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests, without_effect},
@@ -16,6 +16,17 @@ use crate::Error;
 
 /// The wallets that the token may read, each with its balance unless it was never opened.
 pub type Wallets = HashMap<WalletId, Option<Balance>>;
+
+impl Namesake {
+    fn stop(&self) -> Stop {
+        Stop::Namesake(self.payer, self.run.clone())
+    }
+}
+
+/// Stops a run if it or one of its `namesakes` has no owner.
+pub fn check_owners(run: &Run, namesakes: &[Namesake]) -> Option<Stop> {
+    namesakes.iter().find(|it| it.run.owner.and(run.id.owner).is_none()).map(Namesake::stop)
+}
 
 impl Plan {
     /// What each payer's due rows come to.
@@ -87,29 +98,39 @@ impl Plan {
         holds.values().find(differs).map(|it| Stop::DiffersFromUnrecorded(it.payer))
     }
 
-    /// Stops a run that is not recorded if it may be a payroll that has begun under another owner. That is likely
-    /// if only one of the two has an owner. Two owners are two firms, unless the other has paid these very rows.
+    /// The namesakes in the wallets that it has yet to pay from.
+    pub async fn namesakes(
+        &self,
+        requests: Requests<'_>,
+        holds: &BTreeMap<WalletId, Holds>,
+    ) -> Result<Vec<Namesake>, Error> {
+        let find = |payer| holds[&payer].namesakes(requests);
+        let found = requests.each(("finding holds", ROWS_AT_ONCE), self.sums().into_keys(), find);
+        Ok(found.await?.into_iter().flatten().collect())
+    }
+
+    /// Stops it if it may be a payroll that has begun under another owner. That is likely if only one of the two
+    /// has an owner. Two owners are two firms, unless the other has paid these very rows.
     pub async fn check_namesakes(
         &mut self,
         requests: Requests<'_>,
         run: &Run,
-        holds: &BTreeMap<WalletId, Holds>,
+        namesakes: &[Namesake],
     ) -> Result<Option<Stop>, Error> {
-        let namesake = |payer| holds[&payer].namesake.as_ref();
-        if holds.values().all(|it| it.namesake.is_none()) {
-            return Ok(None);
-        }
-        let mut payers = self.sums().into_keys();
-        let lacks_owner = |other: &RunId| other.owner.is_none() || run.id.owner.is_none();
-        let mut suspect = payers.find(|&it| namesake(it).is_some_and(lacks_owner));
-        for place in Plan::paid_under_name(requests, run, |it| namesake(it).is_some()).await? {
-            let line = &mut self.lines[place];
-            if line.is_due() {
-                (line.state, suspect) =
-                    (RowState::Repeats(run.id.name.clone()), Some(line.payer()));
+        // A row with its own key has been looked up under that already.
+        for namesake in namesakes.iter().filter(|_| !run.has_own_keys()) {
+            let mut stop = None;
+            for place in Plan::paid_by(requests, run, namesake).await? {
+                if self.lines[place].is_due() {
+                    self.lines[place].state = RowState::Repeats(run.id.name.clone());
+                    stop = Some(namesake.stop());
+                }
+            }
+            if stop.is_some() {
+                return Ok(stop);
             }
         }
-        Ok(suspect.and_then(|payer| Some(Stop::Namesake(payer, namesake(payer)?.clone()))))
+        Ok(check_owners(run, namesakes))
     }
 
     /// Stops it if another run has had one of its new rows, in a way that `counts`.

@@ -13,8 +13,9 @@ use tollgate_wire::{Refusal, Request};
 
 use super::{
     Amend, Report, RowReport, RowState, Run, Stop,
+    checks::check_owners,
     earlier::KeyedRows,
-    holds::{Holds, Secured, await_rest, new_label},
+    holds::{Holds, Namesake, Secured, await_rest, new_label},
     plan::{Line, Paid, Plan, Surveyor},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests},
@@ -161,6 +162,10 @@ impl<'a> Driver<'a> {
             Some(end) => return Ok(end),
             None => {}
         }
+        // Of two runs that begin together, at least one sees the other's hold now.
+        if let Some(stop) = check_owners(self.run, &self.namesakes().await?) {
+            return Ok(Round::Stopped(stop));
+        }
         match self.record().await? {
             Some(end) => Ok(end),
             None => self.pay().await,
@@ -170,8 +175,33 @@ impl<'a> Driver<'a> {
     /// An amendment is recorded although it cannot be paid yet, or an earlier call could pay the rows that it replaces.
     async fn decline(&mut self, stop: Stop) -> Result<Round, Error> {
         let is_amendment = !self.run.dry_run && self.amends == Some(self.recorded.revision);
-        let end = if is_amendment { self.record().await? } else { None };
-        Ok(end.unwrap_or(Round::Stopped(stop)))
+        if !is_amendment {
+            return Ok(Round::Stopped(stop));
+        } else if !self.claim().await? {
+            return Ok(Round::Overtaken);
+        }
+        Ok(self.record().await?.unwrap_or(Round::Stopped(stop)))
+    }
+
+    /// Claims the stems of the new rows, as their holds would have. Gives false if another run has come first.
+    async fn claim(&mut self) -> Result<bool, Error> {
+        let requests = self.requests;
+        let new = self.plan.lines.iter().filter(|it| it.is_new);
+        let versions = &requests.versions(new.map(Line::payer)).await?;
+        let payers = self.holds.values_mut().filter_map(|it| Some((*versions.get(&it.payer)?, it)));
+        let claims = requests.each(("holding", ROWS_AT_ONCE), payers, |(version, holds)| {
+            holds.claim(requests, version)
+        });
+        Ok(!claims.await?.contains(&false))
+    }
+
+    /// The runs that it could be mistaken for. Once it has paid a row, that has been settled.
+    async fn namesakes(&self) -> Result<Vec<Namesake>, Error> {
+        let has_paid = self.plan.lines.iter().any(|it| it.state.is_debited());
+        if self.run.again || self.recorded.revision > 0 && has_paid {
+            return Ok(Vec::new());
+        }
+        self.plan.namesakes(self.requests, &self.holds).await
     }
 
     async fn survey_holds(&mut self) -> Result<(), Error> {
@@ -206,9 +236,9 @@ impl<'a> Driver<'a> {
             && let Some(stop) = self.plan.check_unrecorded(&self.holds)
         {
             Ok(Some(stop))
-        } else if revision == 0
+        } else if let namesakes = self.namesakes().await?
             && let Some(stop) =
-                self.plan.check_namesakes(self.requests, self.run, &self.holds).await?
+                self.plan.check_namesakes(self.requests, self.run, &namesakes).await?
         {
             Ok(Some(stop))
         } else if let Some(stop) = self.plan.check_repeats(&self.recorded, |_| true).await? {

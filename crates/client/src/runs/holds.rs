@@ -3,8 +3,7 @@
 //! Each call pays from a hold of its own, which takes over the one before in a single step and is never smaller.
 //! So the money is never free in between, and each row is reported as paid by one call only.
 //!
-//! Runs of several owners may have one name and one payer. The first to ask for a hold gets that name as the
-//! [stem](keys) of its keys in that wallet, since the hold's key can be used only once. The others take other stems.
+//! Runs of several owners may have one name and one payer. Each has holds of its own, under the stem that it [claims].
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -15,13 +14,16 @@ use tollgate_ledger::{
 use tollgate_wire::Refusal;
 
 use super::{
+    claims,
     earlier::KeyedRows,
     keys,
-    requests::{Requests, is_barred},
+    requests::{ROWS_AT_ONCE, Requests, is_barred},
 };
 use crate::{Error, Outcome, authorization};
 
 const LABEL: &str = "payroll run ";
+/// Ends the label of a call that [claims] its keys.
+const CLAIMING: &str = "+";
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Holds {
@@ -29,8 +31,9 @@ pub struct Holds {
     run: RunId,
     /// What the keys of the next hold, and of new rows, are derived from.
     pub stem: Key,
-    /// Another run that has this one's name as its stem, and has paid or is holding money.
-    pub namesake: Option<RunId>,
+    /// Whether a hold under the stem names this run, and whether the run is known to be on its name's list.
+    has_stem: bool,
+    has_signed: bool,
     /// The payer's rows, if they have their own keys.
     pub keyed: Option<KeyedRows>,
     /// Tells this call's holds from those of others.
@@ -55,6 +58,13 @@ pub struct Holds {
     pub barred: Option<Error>,
 }
 
+/// A run with the same name and another owner, which has paid from a wallet or is holding money there.
+pub struct Namesake {
+    pub payer: WalletId,
+    pub run: RunId,
+    pub stem: Key,
+}
+
 pub enum Secured {
     Held,
     Rejected(Reason),
@@ -65,7 +75,14 @@ pub enum Secured {
 /// The reference of one call's holds. Before version 20, nothing else says which run they are of.
 pub fn new_label(RunId { owner, name }: &RunId) -> Reference {
     let (call, owner) = (rand::random::<u64>(), owner.map_or(0, WalletId::get));
-    format!("{LABEL}{name} of {owner} #{call:016x}").parse().expect("it has 118 bytes at most")
+    format!("{LABEL}{name} of {owner} #{call:016x}{CLAIMING}")
+        .parse()
+        .expect("it has 119 bytes at most")
+}
+
+/// Whether version 19's command may have made this hold. That let the runs of several owners share their keys.
+pub fn may_be_shared(hold: &Transfer) -> bool {
+    hold.run().is_none() && !hold.reference().is_some_and(|it| it.as_str().ends_with(CLAIMING))
 }
 
 /// The run that this hold claims to be of. That is sure only if it is the hold's [`run`](Transfer::run). Before
@@ -100,11 +117,26 @@ struct Series {
     captured: Option<u128>,
     unspent: Amount,
     barred: Option<Error>,
-    /// Another run whose holds have paid or are active.
-    other: Option<RunId>,
+    /// Whether a hold under the last stem names a run.
+    is_claimed: bool,
+    /// The other runs whose holds have paid or are active.
+    others: Vec<RunId>,
 }
 
 impl Series {
+    /// Reads from `stem` on, up to the stem that `run` has or may take, and gives that too.
+    async fn find(
+        requests: Requests<'_>,
+        (wallet, mut stem): (WalletId, Key),
+        run: &RunId,
+    ) -> Result<(Self, Key), Error> {
+        let mut series = Self::default();
+        while !series.read(requests, (wallet, &stem), run).await? {
+            stem = keys::next_stem(&stem, run.owner);
+        }
+        Ok((series, stem))
+    }
+
     /// Adds the holds that `run` has had under a stem, and says whether that is free for it to use.
     ///
     /// Version 19's command let runs share a stem, so every hold is asked whose it is.
@@ -127,12 +159,13 @@ impl Series {
         self.count = holds.len() as u32;
         // A hold from before runs names none, and belongs to the first run that came after it.
         let first = holds.iter().find_map(|it| run_of(&it.transfer));
+        self.is_claimed = first.is_some();
         for hold in holds {
             let Some(state) = &hold.hold else { continue };
             let other = run_of(&hold.transfer).or_else(|| first.clone()).filter(|it| it != run);
             if other.is_some() {
                 let has_begun = state.released < hold.transfer.amount;
-                self.other = self.other.take().or(other.filter(|_| has_begun));
+                self.others.extend(other.filter(|it| has_begun && !self.others.contains(it)));
                 continue;
             }
             self.unspent = state.remaining + state.released;
@@ -150,7 +183,8 @@ impl Holds {
             payer,
             stem: run.name.clone(),
             run,
-            namesake: None,
+            has_stem: false,
+            has_signed: false,
             keyed: None,
             label,
             count: 0,
@@ -170,10 +204,6 @@ impl Holds {
         TransferId { wallet: self.payer, key }
     }
 
-    fn next_id(&self) -> TransferId {
-        self.id(keys::of_hold(&self.stem, self.count + 1))
-    }
-
     pub fn active_key(&self) -> Option<&Key> {
         self.active.as_ref().map(|(key, _)| key)
     }
@@ -189,12 +219,9 @@ impl Holds {
 
     pub async fn survey(&mut self, requests: Requests<'_>) -> Result<(), Error> {
         let before = self.active_key().cloned();
-        let mut series = Series::default();
-        self.stem = self.run.name.clone();
-        while !series.read(requests, (self.payer, &self.stem), &self.run).await? {
-            self.stem = keys::next_stem(&self.stem, self.run.owner);
-        }
-        self.namesake = series.other.take().filter(|it| it.name == self.run.name);
+        let name = (self.payer, self.run.name.clone());
+        let (mut series, stem) = Series::find(requests, name, &self.run).await?;
+        (self.stem, self.has_stem) = (stem, series.is_claimed);
         (self.count, self.barred) = (series.count, series.barred.take());
         if let Some(rows) = self.keyed.as_ref().filter(|_| series.captured.is_none()) {
             series = Series::default();
@@ -216,6 +243,60 @@ impl Holds {
         Ok(())
     }
 
+    pub async fn namesakes(&self, requests: Requests<'_>) -> Result<Vec<Namesake>, Error> {
+        let (payer, name) = (self.payer, &self.run.name);
+        let mut first = Series::default();
+        first.read(requests, (payer, name), &self.run).await?;
+        let is_namesake = |it: &RunId| it.name == *name && *it != self.run;
+        let later = claims::read_list(requests, (payer, name)).await?;
+        let find = |run: RunId| async move {
+            let stem = (payer, keys::next_stem(name, run.owner));
+            let (series, stem) = Series::find(requests, stem, &run).await?;
+            let has_begun = series.captured > Some(0) || series.active.is_some();
+            Ok(has_begun.then_some(Namesake { payer, run, stem }))
+        };
+        let later = Vec::from_iter(later.into_iter().flatten().filter(is_namesake));
+        let later = requests.each(("finding holds", ROWS_AT_ONCE), later, find).await?;
+        let first = first.others.into_iter().filter(is_namesake);
+        let first = first.map(|run| Namesake { payer, run, stem: name.clone() });
+        Ok(first.chain(later.into_iter().flatten()).collect())
+    }
+
+    fn request(&self, key: Key, sum: Amount, lifetime: Duration, version: Version) -> Transfer {
+        authorization(self.id(key), sum, lifetime)
+            .with_reference(Some(self.label.clone()))
+            .with_run((version >= VERSION_20).then(|| self.run.clone()))
+    }
+
+    fn next_key(&self) -> Key {
+        keys::of_hold(&self.stem, self.count + 1)
+    }
+
+    /// A hold that is only ever cancelled.
+    fn token_hold(&self, key: Key, version: Version) -> Transfer {
+        self.request(key, Amount(1), POLL, version)
+    }
+
+    async fn sign(&mut self, requests: Requests<'_>, version: Version) -> Result<(), Error> {
+        if self.stem != self.run.name && !self.has_signed {
+            let hold = |key| self.token_hold(key, version);
+            claims::sign(requests, (self.payer, &self.run), hold).await?;
+            self.has_signed = true;
+        }
+        Ok(())
+    }
+
+    /// Claims the stem without holding any money. Gives false if another run has come first.
+    pub async fn claim(&mut self, requests: Requests<'_>, version: Version) -> Result<bool, Error> {
+        // Nor can any other run use keys that the retention bars.
+        if self.has_stem || self.barred.is_some() {
+            return Ok(true);
+        }
+        self.sign(requests, version).await?;
+        let holder = claims::claim(requests, self.token_hold(self.next_key(), version)).await?;
+        Ok(holder.as_ref() == Some(&self.run))
+    }
+
     /// Gets this call a hold on at least `sum`. If that fails, an earlier hold's money stays held.
     ///
     /// A hold that is younger than `quiet` is left alone at first, since its call may still be recording.
@@ -226,10 +307,9 @@ impl Holds {
         (lifetime, quiet): (Duration, Duration),
         version: Version,
     ) -> Result<Secured, Error> {
+        self.sign(requests, version).await?;
         let (seen, old) = (self.held(), self.active_key().map(|key| self.id(key.clone())));
-        let mut request = authorization(self.next_id(), sum.max(seen), lifetime)
-            .with_reference(Some(self.label.clone()))
-            .with_run((version >= VERSION_20).then(|| self.run.clone()));
+        let mut request = self.request(self.next_key(), sum.max(seen), lifetime, version);
         let is_young =
             self.found_granted_at.is_some_and(|it| it.elapsed().unwrap_or_default() < quiet);
         match &old {
@@ -246,7 +326,7 @@ impl Holds {
             }
             hold => hold?,
         };
-        self.count += 1;
+        (self.count, self.has_stem) = (self.count + 1, true);
         let Some(reason) = hold.status.reason() else {
             self.has_inherited |= old.is_some() && !self.is_own;
             (self.active, self.is_own) = (Some((request.id.key, request.amount)), true);

@@ -28,6 +28,11 @@ pub fn of_hold(stem: &Key, nth: u32) -> Key {
     derive(stem, &format!("hold{nth}"))
 }
 
+/// The key of the `nth` place, from 1, in the [list](super::claims) of the later runs with this name.
+pub fn of_namesake(name: &Key, nth: usize) -> Key {
+    derive(name, &format!("namesake{nth}"))
+}
+
 /// Whether `id` is that of a hold of the run with this `name`, or of a later attempt at one of its `rows`.
 pub fn is_derived(id: &TransferId, name: &Key, rows: &HashSet<&TransferId>) -> bool {
     let base = |word| {
@@ -79,5 +84,6 @@ mod tests {
         let stems =
             [7, 0].map(|it| next_stem(&"jan".parse().unwrap(), WalletId::new(it)).to_string());
         assert_eq!(stems, ["jan.of7", "jan.of0"]);
+        assert_eq!(of_namesake(&"jan".parse().unwrap(), 2).to_string(), "jan.namesake2");
     }
 }

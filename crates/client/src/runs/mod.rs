@@ -8,6 +8,7 @@
 //! of the unpaid ones (`holds`), records what has changed, and pays. The holds only keep the money from other uses.
 
 mod checks;
+mod claims;
 mod driver;
 mod earlier;
 mod holds;

@@ -9,7 +9,7 @@ use tollgate_ledger::{
 
 use super::{
     Payment, RowReport, RowState, Run,
-    holds::{Holds, run_of},
+    holds::{Holds, Namesake, may_be_shared, run_of},
     keys,
     records::{Recorded, first_id},
     requests::{ROWS_AT_ONCE, Requests, is_barred, unless_hidden},
@@ -127,7 +127,7 @@ impl Line {
     fn taker(&self, hold: &Transfer, id: &RunId) -> Option<RunId> {
         // Version 19's command recorded a like row of such a run as its own. To disown it could pay it twice.
         let is_adopted =
-            !self.is_new && hold.run().is_none() && matches!(self.state, RowState::Earlier(_));
+            !self.is_new && may_be_shared(hold) && matches!(self.state, RowState::Earlier(_));
         run_of(hold).filter(|it| it.owner != id.owner && !is_adopted)
     }
 }
@@ -199,14 +199,18 @@ impl Plan {
         Ok(plan)
     }
 
-    /// The places of those rows of these payers that have been paid under keys whose stem is the run's name.
-    pub async fn paid_under_name(
+    /// The places of those rows whose like a `namesake` has paid.
+    pub async fn paid_by(
         requests: Requests<'_>,
         run: &Run,
-        is_payer: impl Fn(WalletId) -> bool,
+        namesake: &Namesake,
     ) -> Result<Vec<usize>, Error> {
-        let lines = Self::matching(run, Vec::new(), |_| &run.id.name).lines.into_iter().enumerate();
-        let lines = Vec::from_iter(lines.filter(|(_, it)| is_payer(it.payer())));
+        let places = (0..run.rows.len()).filter(|&it| run.rows[it].from == namesake.payer);
+        let places = Vec::from_iter(places);
+        let part =
+            Run::new(run.id.clone(), places.iter().map(|&it| run.rows[it].clone()).collect());
+        let lines =
+            places.into_iter().zip(Self::matching(&part, Vec::new(), |_| &namesake.stem).lines);
         let survey = |(place, mut line): (usize, Line)| async move {
             line.survey(requests, &Paid::new()).await?;
             Ok(line.state.is_debited().then_some(place))

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tollgate_client::authorization;
-use tollgate_ledger::{Amount, Kind, RunId, RunRecord, RunRow, Transfer};
+use tollgate_client::{
+    authorization,
+    runs::{Amend, Payment, Run},
+};
+use tollgate_ledger::{Amount, Kind, RunId, RunRecord, RunRow, Transfer, WalletId};
 
 use super::{File, finals};
 use crate::harness::{Dev, Ran};
@@ -30,6 +33,17 @@ impl Bureau {
         let label = format!("payroll run jan of {owner} #0123456789abcdef").parse().ok();
         let hold = authorization(id, Amount(sum), Duration::from_secs(3_600)).with_reference(label);
         self.0.client.authorize(hold).await.unwrap();
+    }
+
+    /// Replaces a revision with rows of 10 for these payees, and says whether they are paid.
+    async fn amend(&self, (owner, revision): (u64, u32), payees: &[u64]) -> bool {
+        let wallet = |id| WalletId::new(id).unwrap();
+        let (from, amount) = (wallet(90), Amount(10));
+        let row = |&to| Payment { from, to: wallet(to), amount, reference: None, key: None };
+        let id = RunId { owner: WalletId::new(owner), name: "jan".parse().unwrap() };
+        let run = Run::new(id, payees.iter().map(row).collect());
+        let run = Run { amend: Some(Amend::Revision(revision)), ..run };
+        self.0.client.pay_run(&run).await.unwrap().is_paid()
     }
 
     async fn held(&self) -> u64 {
@@ -89,6 +103,65 @@ async fn runs_of_several_owners_that_begin_together_are_all_paid() {
     };
     join_all((1..=8).map(pay)).await.iter().for_each(|it| _ = it.says(0, "paid now: 1 row"));
     assert_eq!((finals(&bureau.0, 1).await, bureau.held().await), (vec![1_000], 0));
+}
+
+#[tokio::test]
+async fn a_try_that_was_declined_is_not_paid_once_its_file_was_paid_under_an_owner() {
+    let (bureau, text) = (Bureau::new().await, "to,amount\n900001,1500\n");
+    bureau.pay(text, "").await.says(3, "insufficient_funds");
+    bureau.0.run("issue --to 90 --amount 5000 --key more").await.says(0, "");
+    bureau.pay(text, "--owner 90").await.says(0, "paid now: 1 row");
+    bureau.pay(text, "").await.says(3, "run jan of wallet 90");
+    assert_eq!((finals(&bureau.0, 1).await, bureau.held().await), (vec![1_500], 0));
+}
+
+#[tokio::test]
+async fn every_firm_of_a_bureau_is_kept_from_paying_again_under_a_mistyped_owner() {
+    let (bureau, text) = (Bureau::new().await, |firm| format!("to,amount\n900001,{firm}\n"));
+    for firm in 1..=6 {
+        bureau.pay(&text(firm), &format!("--owner {firm}")).await.says(0, "paid now: 1 row");
+    }
+    for firm in 1..=6 {
+        for flags in ["--owner 77", ""] {
+            bureau.pay(&text(firm), flags).await.says(3, &format!("run jan of wallet {firm}"));
+        }
+    }
+    assert_eq!(finals(&bureau.0, 1).await, [21]);
+}
+
+#[tokio::test]
+async fn a_recorded_run_that_has_paid_nobody_still_notices_its_namesake() {
+    let (bureau, text) = (Bureau::new().await, "to,amount\n900001,10\n900004,10\n");
+    assert!(!bureau.amend((0, 0), &[900_001, 900_004]).await);
+    bureau.0.run("wallet open 900004").await.says(0, "");
+    bureau.pay(text, "--owner 90").await.says(0, "90:jan.of90.to900001");
+    bureau.pay(text, "").await.says(3, "run jan of wallet 90");
+    assert_eq!(finals(&bureau.0, 4).await, [10, 0, 0, 10]);
+}
+
+#[tokio::test]
+async fn a_run_that_was_given_up_has_cancelled_no_key_of_another_owner() {
+    let bureau = Bureau::new().await;
+    for owner in [1, 2] {
+        assert!(!bureau.amend((owner, 0), &[900_001, 900_004]).await);
+        assert!(bureau.amend((owner, 1), &[]).await);
+    }
+    bureau.pay("to,amount\n900001,10\n", "--owner 3").await.says(0, "paid now: 1 row");
+    assert_eq!((finals(&bureau.0, 1).await, bureau.held().await), (vec![10], 0));
+}
+
+#[tokio::test]
+async fn a_row_that_was_paid_before_the_upgrade_is_finalized_counts_only_for_its_owner() {
+    let bureau = Bureau::new().await;
+    assert!(!bureau.amend((1, 0), &[900_001, 900_004]).await);
+    // At version 19 a hold names its run only in its label.
+    let label = "payroll run jan of 2 #0123456789abcdef+".parse().ok();
+    let hold = authorization("90:h".parse().unwrap(), Amount(10), Duration::from_secs(3_600));
+    bureau.0.client.authorize(hold.with_reference(label)).await.unwrap();
+    let capture = "hold capture 90:h --to 900001 --amount 10 --key jan.to900001";
+    bureau.0.run(capture).await.says(0, "completed");
+    bureau.pay("to,amount\n900001,10\n", "--owner 1 --amend --again").await.says(0, "paid now: 1");
+    assert_eq!(finals(&bureau.0, 1).await, [20]);
 }
 
 /// The part of bug 530 that has no fix, since one payroll that was run under two owners leaves the same.
