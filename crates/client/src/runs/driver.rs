@@ -206,7 +206,7 @@ impl<'a> Driver<'a> {
 
     async fn survey_holds(&mut self) -> Result<(), Error> {
         let requests = self.requests;
-        for payer in HashSet::<_>::from_iter(self.recorded.rows.keys().map(|id| id.wallet)) {
+        for payer in self.recorded.payers.clone() {
             self.holds_of(payer);
         }
         let holds = self.holds.values_mut();

@@ -170,8 +170,8 @@ impl Surveyor<'_> {
 
     /// The rows that the run has now, and what has become of each.
     pub async fn survey_recorded(self, recorded: &Recorded<'_>) -> Result<Vec<Line>, Error> {
-        let rows = recorded.rows.values().filter(|row| !row.is_withdrawn);
-        let mut lines = Vec::from_iter(rows.map(|row| Line::new(row.clone(), false)));
+        let mut lines =
+            Vec::from_iter(recorded.rows.values().map(|row| Line::new(row.clone(), false)));
         self.survey(lines.iter_mut().collect()).await?;
         Ok(lines)
     }

@@ -34,10 +34,10 @@ pub struct Recorded<'a> {
     is_for_recovery: bool,
     /// It is 0 until the run is first recorded.
     pub revision: u32,
-    /// By their [first IDs](first_id), the withdrawn ones too.
+    /// By their [first IDs](first_id), without the withdrawn ones unless it is read for a recovery.
     pub rows: IndexMap<TransferId, RunRow>,
-    /// How many of them are not withdrawn.
-    size: usize,
+    /// Those of the withdrawn rows too.
+    pub payers: HashSet<WalletId>,
     /// For how many the observer has made room.
     room: usize,
 }
@@ -55,8 +55,8 @@ pub fn first_id(row: &RunRow) -> TransferId {
 
 impl<'a> Recorded<'a> {
     pub fn new(requests: Requests<'a>, id: &'a RunId) -> Self {
-        let rows = IndexMap::new();
-        Self { requests, id, is_for_recovery: false, revision: 0, rows, size: 0, room: 0 }
+        let (rows, payers) = (IndexMap::new(), HashSet::new());
+        Self { requests, id, is_for_recovery: false, revision: 0, rows, payers, room: 0 }
     }
 
     /// A server of an earlier release would hang up on a request about a run.
@@ -103,14 +103,21 @@ impl<'a> Recorded<'a> {
         };
         let mut pages = self.requests.each(("reading", PAGES_AT_ONCE), numbers, read).await?;
         pages.sort_unstable_by_key(|(number, _)| *number);
-        pages.iter().flat_map(|(_, page)| page.rows()).for_each(|row| self.insert(row.clone()));
-        observer.check_size(self.size).map_err(refused)
+        self.apply(pages.iter().flat_map(|(_, page)| page.rows()).cloned());
+        observer.check_size(self.rows.len()).map_err(refused)
     }
 
-    fn insert(&mut self, row: RunRow) {
-        self.size += usize::from(!row.is_withdrawn);
-        let former = self.rows.insert(first_id(&row), row);
-        self.size -= usize::from(former.is_some_and(|it| !it.is_withdrawn));
+    /// Every attempt of a withdrawn row has failed for good, so one that comes back finds its next key by itself.
+    fn apply(&mut self, changes: impl IntoIterator<Item = RunRow>) {
+        let mut withdraws = false;
+        for row in changes {
+            withdraws |= row.is_withdrawn;
+            self.payers.insert(row.payment.id.wallet);
+            self.rows.insert(first_id(&row), row);
+        }
+        if withdraws && !self.is_for_recovery {
+            self.rows.retain(|_, row| !row.is_withdrawn);
+        }
     }
 
     /// The rows for those `paid` captures that it lacks. A later attempt at one of its rows takes that one's place,
@@ -179,7 +186,7 @@ impl<'a> Recorded<'a> {
             Err(error) if error.refusal() == Some(&Refusal::Conflict) => return Ok(false),
             result => result?,
         };
-        rows.into_iter().for_each(|row| self.insert(row));
+        self.apply(rows);
         self.revision += 1;
         Ok(true)
     }

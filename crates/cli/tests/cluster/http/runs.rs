@@ -179,3 +179,18 @@ async fn an_amendment_that_is_declined_fences_too_and_is_paid_when_it_is_sent_ag
     assert_eq!(pay(last, json!({"amend": 1})).await.ok()["status"], "completed");
     has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 80, "held": 0}));
 }
+
+#[tokio::test]
+async fn withdrawn_rows_take_none_of_the_gateways_budget() {
+    let (_dev, http) = firm().await;
+    // Each amendment is declined for a payee that is not open, and withdraws the rows of the one before.
+    for revision in 0..4 {
+        let rows = vec![(100 + revision, 1); 20_000];
+        let answer = http.post("/v1/runs", run(&rows, json!({"amend": revision}))).await.ok();
+        assert_eq!(answer["status"], "declined");
+    }
+    assert_eq!(http.get("/v1/runs/jan?owner=1").await.ok()["revision"], 4);
+    http.post("/v1/wallets", json!({"id": 100})).await.ok();
+    let paid = http.post("/v1/runs", run(&[(100, 1)], json!({"amend": 4}))).await.ok();
+    has(&paid["rows"][0], json!({"id": "1:jan.to100.try2", "status": "completed"}));
+}
