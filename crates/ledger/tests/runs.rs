@@ -147,6 +147,35 @@ fn the_last_of_many_runs_with_one_row_is_found_after_the_others_are_forgotten() 
     assert_eq!(shard.repeats(&last, 5), None);
 }
 
+/// Whether the last of these payers' runs, which all have one row, is found once the others are forgotten.
+fn finds_last_of(payers: &[u64]) -> bool {
+    let (mut shard, mut at_ms) = (Shard::at(VERSION_20), NOW);
+    for payer in payers {
+        at_ms += HOUR;
+        shard.apply(Op::Forget(at_ms - 100 * HOUR), at_ms);
+        let mut row = row(5);
+        row.payment.id.wallet = payer.to_string().parse().unwrap();
+        shard.write(&dated(at_ms), &RunRecord::Page { draft: 7, number: 0, rows: vec![row] });
+    }
+    shard.apply(Op::Forget(at_ms + 1), at_ms + HOUR);
+    shard.repeats(&dated(at_ms + HOUR), 5) == Some(dated(at_ms).name.to_string())
+}
+
+#[test]
+fn a_row_from_another_payer_is_found_after_the_runs_before_it_are_forgotten() {
+    assert!(finds_last_of(&[1, 1, 80]));
+    assert!(finds_last_of(&[1, 70, 80]));
+    assert!(finds_last_of(&[&[1, 50, 60, 70].repeat(9)[..], &[80]].concat()));
+    assert!(finds_last_of(&[11, 12, 13, 14, 15, 16, 17, 18]));
+}
+
+/// The part of bug 592 that has no fix, since the index finds an event by only one ID.
+#[test]
+#[should_panic(expected = "it is filed only under its own payer")]
+fn a_row_is_found_however_many_payers_have_had_its_like() {
+    assert!(finds_last_of(&Vec::from_iter(11..=19)), "it is filed only under its own payer");
+}
+
 /// The part of bug 527 that has no fix, since a replica of version 19 would drop a lasting ID.
 #[test]
 #[should_panic(expected = "the row is forgotten before its run")]

@@ -5,6 +5,7 @@
 //!
 //! With a retention the index takes only dated IDs, and drops them by their dates. But a reader cannot know
 //! the date of another run. So rows are filed under [`LASTING`] IDs, which stay for as long as their events do.
+//! Those are forgotten oldest first, so there are more places for any payer, and later rows take over old ones.
 
 use foldhash::HashMap;
 
@@ -18,6 +19,8 @@ type Filing = Option<u64>;
 const UNDATED: Filing = None;
 /// The filing of a row under a retention, from version 20.
 const LASTING: Filing = Some(0);
+/// What tells the places for any payer apart. Only lasting rows have more than the first two.
+const TAGS: [&str; 8] = ["", "/", "2", "3", "4", "5", "6", "7"];
 /// The shortest [step](Books::likeness_step_ms).
 const STEP_MS_MIN: u64 = 1 << 10;
 
@@ -37,11 +40,14 @@ pub(crate) fn is_lasting(mark: Mark, id: &TransferId) -> bool {
 }
 
 impl RunId {
-    /// The places for a payment like this: two for any payer, and then two for its own.
+    /// The places for a payment like this: those for any payer, and then two for its own.
     fn places(&self, payment: &Transfer, filing: Filing) -> impl Iterator<Item = TransferId> {
         let like = (payment.payee(), payment.amount, payment.reference().map(|it| it.as_str()));
-        let tags = ["", "/"].into_iter();
-        let of_any = tags.clone().map(move |tag| self.hashed(filing, &(tag, like)));
+        let tags = TAGS.into_iter().take(2);
+        let of_any = TAGS
+            .into_iter()
+            .take(if filing == LASTING { TAGS.len() } else { 2 })
+            .map(move |tag| self.hashed(filing, &(tag, like)));
         of_any.chain(tags.map(move |tag| self.hashed(filing, &(tag, like, payment.id.wallet))))
     }
 }
@@ -93,7 +99,7 @@ impl Books {
             }
         }
         let place = match filing {
-            LASTING => lasting_place(&places, payment.id.wallet),
+            LASTING => lasting_place(&places),
             _ => places.last().filter(|it| it.is_free),
         }?;
         claimed.insert(place.id.clone(), run.name.clone());
@@ -141,7 +147,7 @@ impl Books {
     }
 }
 
-/// One of the four places for a row.
+/// One of the places for a row.
 struct Place {
     id: TransferId,
     is_free: bool,
@@ -149,12 +155,14 @@ struct Place {
     row: Option<Filed>,
 }
 
-/// The later of two rows is kept for longer, so it takes the place of the oldest one of its own payer.
-fn lasting_place(places: &[Place], payer: WalletId) -> Option<&Place> {
-    let (of_any, of_payer) = places.split_at(2);
-    let is_payers = |place: &Place| place.row.as_ref().is_some_and(|it| it.payer == payer);
-    let has_room = of_any.iter().any(|it| it.is_free) || of_any.iter().all(is_payers);
-    let pair = if has_room { of_any } else { of_payer };
-    let usable = pair.iter().filter(|it| it.is_free || it.row.is_some());
-    usable.min_by_key(|place| place.row.as_ref().map(|it| it.event))
+/// A free place for any payer, or else the oldest whose payer has a later row there, which is kept for longer.
+/// Only if each of those places has another payer is the row filed under its own.
+fn lasting_place(places: &[Place]) -> Option<&Place> {
+    let (of_any, of_payer) = places.split_at(TAGS.len());
+    let rows = || of_any.iter().filter_map(|it| it.row.as_ref());
+    let is_outlasted = |row: &Filed| rows().any(|it| it.payer == row.payer && it.event > row.event);
+    let age = |place: &&Place| place.row.as_ref().map(|it| it.event);
+    let spare = of_any.iter().filter(|it| it.is_free || it.row.as_ref().is_some_and(is_outlasted));
+    let own = of_payer.iter().filter(|it| it.is_free || it.row.is_some());
+    spare.min_by_key(age).or_else(|| own.min_by_key(age))
 }
