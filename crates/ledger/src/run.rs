@@ -224,6 +224,17 @@ impl Books {
         Some(RunRecord::gather(&mut facts).expect("the index leads to a whole record"))
     }
 
+    /// When the record in a slot was written, by the shard's clock.
+    pub fn run_record_date_ms(
+        &self,
+        run: &RunId,
+        slot: RunSlot,
+        archive: &dyn Archive,
+    ) -> Option<u64> {
+        let first = self.find(run.mark(), &run.index_id(slot), archive)?;
+        Some(archive.read(first, 1).first()?.at_ms)
+    }
+
     /// The facts that write a `record` into its empty slot. `claimed` has the names of the runs whose
     /// uncommitted facts are about to take IDs in the index, and gets those of these rows.
     pub fn run_facts(

@@ -304,8 +304,12 @@ impl Leader {
         cuts::lots(now, &self.commons.speculation)
     }
 
+    fn wall_ms_at(&self, now: Instant) -> u64 {
+        self.wall_ms + (now - self.polled_at).as_millis() as u64
+    }
+
     pub fn status(&self, now: Instant, books: &Books) -> LeaderStatus {
-        let wall_ms = self.wall_ms + (now - self.polled_at).as_millis() as u64;
+        let wall_ms = self.wall_ms_at(now);
         LeaderStatus {
             wall_ms,
             joiner: self.copy_progress.filter(|&(_, until)| now < until).map(|(it, _)| it),
@@ -990,7 +994,8 @@ impl Leader {
                 return self.holds.void(cx, &mut self.commons, &mut self.transfers, permit, id);
             }
             Request::Run(request) => {
-                let parts = (&mut self.commons, &self.transfers);
+                let wall_ms = self.wall_ms_at(cx.now);
+                let parts = (&mut self.commons, &self.transfers, wall_ms);
                 return self.runs.serve(cx, parts, permit, *request, cost);
             }
             Request::Bound(id, change, version) => {

@@ -32,7 +32,7 @@ impl Runs {
     pub fn serve(
         &mut self,
         cx: &Context,
-        (commons, transfers): (&mut Commons, &Transfers),
+        (commons, transfers, wall_ms): (&mut Commons, &Transfers, u64),
         permit: Permit,
         request: RunRequest,
         cost: &mut Cost,
@@ -56,6 +56,11 @@ impl Runs {
                     return Err(Refusal::OutOfRange(None));
                 }
                 return Ok(Some(Reply::RunRecord(record)));
+            }
+            RunAction::ReadAge(slot) => {
+                let date_ms = cx.books.run_record_date_ms(&run, slot, cx.archive);
+                let age_ms = wall_ms.saturating_sub(date_ms.ok_or(Refusal::NotFound)?);
+                return Ok(Some(Reply::Age(age_ms)));
             }
             RunAction::FindRepeats(rows) => {
                 // With a retention, each row is looked for under dozens of dates.

@@ -79,6 +79,8 @@ pub enum Reply {
     Group(Vec<Option<Answer>>),
     /// What a lookup would say of each, the first to expire first, and where this page ends unless it is the last.
     Holds(Vec<Answer>, Option<tollgate_ledger::Expiry>),
+    /// In milliseconds, by the leader's clock.
+    Age(u64),
 }
 
 /// How far a transfer has got.

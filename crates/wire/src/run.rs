@@ -27,6 +27,8 @@ pub enum RunAction {
     ReadOwnLimits,
     /// Does what `Read` does, for a recovery.
     Review(RunSlot),
+    /// Gives `Age`: how long ago the record in a slot was written. This needs version 20.
+    ReadAge(RunSlot),
 }
 
 impl RunRequest {
@@ -35,7 +37,10 @@ impl RunRequest {
         let payers = self.rows().iter().map(|row| row.payment.id.wallet);
         let wallets = self.run.owner.map(|owner| [owner].into_iter().chain(payers).collect());
         match self.action {
-            RunAction::Read(_) | RunAction::FindRepeats(_) | RunAction::ReadOwnLimits => {
+            RunAction::Read(_)
+            | RunAction::ReadAge(_)
+            | RunAction::FindRepeats(_)
+            | RunAction::ReadOwnLimits => {
                 (Scope::Read, wallets.map_or(Reach::ReadAll, Reach::Read))
             }
             RunAction::Write(_) => {
@@ -60,7 +65,10 @@ impl RunRequest {
 
     pub fn rows(&self) -> &[RunRow] {
         match &self.action {
-            RunAction::Read(_) | RunAction::Review(_) | RunAction::ReadOwnLimits => &[],
+            RunAction::Read(_)
+            | RunAction::ReadAge(_)
+            | RunAction::Review(_)
+            | RunAction::ReadOwnLimits => &[],
             RunAction::FindRepeats(rows) => rows,
             RunAction::Write(record) | RunAction::Recover(record) => record.rows(),
         }

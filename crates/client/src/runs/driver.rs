@@ -9,7 +9,7 @@ use std::{
 use tollgate_ledger::{
     Amount, Capture, Reason, Reference, RunId, Status, Tier, Transfer, WalletId,
 };
-use tollgate_wire::{Refusal, Request};
+use tollgate_wire::{Refusal, Request, clock};
 
 use super::{
     Amend, Report, RowReport, RowState, Run, Stop,
@@ -74,12 +74,15 @@ impl<'a> Driver<'a> {
     }
 
     pub async fn drive(mut self) -> Result<Report, Error> {
+        let began = clock::now();
         self.recorded.check_version().await?;
         self.recorded.catch_up().await?;
-        self.amends = self.run.amend.map(|amend| match amend {
-            Amend::Latest => self.recorded.revision,
-            Amend::Revision(number) => number,
-        });
+        self.amends = match self.run.amend {
+            None => None,
+            Some(Amend::Revision(number)) => Some(number),
+            Some(Amend::Latest) => Some(self.revision_at(began).await?),
+            Some(Amend::LatestAt(time)) => Some(self.revision_at(time).await?),
+        };
         let result = self.rounds().await;
         if !self.has_sent && result != Ok(None) {
             self.release(Holds::is_fresh).await;
@@ -92,6 +95,11 @@ impl<'a> Driver<'a> {
         let [rows, missing] =
             [&self.plan.lines, &self.plan.dropped].map(|it| it.iter().map(Line::report).collect());
         Ok(Report { revision: self.recorded.revision, rows, missing, stop })
+    }
+
+    /// The latest revision, or an earlier one if that came after `time`, as while the first request was held up.
+    async fn revision_at(&self, time: Instant) -> Result<u32, Error> {
+        Ok(self.recorded.revision - u32::from(self.recorded.is_revised_since(time).await?))
     }
 
     async fn rounds(&mut self) -> Result<Option<Stop>, Error> {

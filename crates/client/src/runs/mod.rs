@@ -20,7 +20,7 @@ mod requests;
 
 use std::{
     collections::{HashMap, HashSet},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tollgate_ledger::{
@@ -51,6 +51,8 @@ pub struct Payment {
 pub enum Amend {
     /// The one that is the latest when the call begins. The run must have one.
     Latest,
+    /// The one that was the latest at this reading of [`tollgate_wire::clock::now`], as when a command began.
+    LatestAt(Instant),
     /// With 0, the caller knows that the run is not recorded, as after it was declined.
     Revision(u32),
 }

@@ -3,15 +3,16 @@
 use std::{
     collections::{HashMap, HashSet},
     ops::Range,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use tollgate_ledger::{
     RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, Tier, Transfer, TransferId,
-    VERSION_19, WalletId, with_encoding,
+    VERSION_19, VERSION_20, WalletId, with_encoding,
 };
-use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
+use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest, clock};
 
 use super::{
     keys,
@@ -25,6 +26,8 @@ const PAGES_AT_ONCE: usize = 128;
 const LOOKUPS_AT_ONCE: usize = 256;
 /// A paid attempt that is further beyond the recorded one is recovered as a row of its own.
 const ATTEMPTS_UNRECORDED_MAX: u32 = 8;
+/// How often a revision's age is asked for, if the answers are too slow to settle it.
+const AGE_TRIES: usize = 8;
 
 /// A run, as far as it has been read.
 pub struct Recorded<'a> {
@@ -88,6 +91,30 @@ impl<'a> Recorded<'a> {
             self.revision += 1;
         }
         Ok(self.revision > before)
+    }
+
+    /// Whether the latest revision may have been recorded after `time`. Before version 20 that is not known.
+    ///
+    /// Only spans of time are compared, so this machine's clock need not agree with the leader's.
+    pub async fn is_revised_since(&self, time: Instant) -> Result<bool, Error> {
+        let shard = self.id.shard(self.requests.client.shard_map());
+        if self.revision == 0 || self.requests.version(shard).await? < VERSION_20 {
+            return Ok(false);
+        }
+        for _ in 0..AGE_TRIES {
+            let asked_at = clock::now();
+            let reply = self.ask(RunAction::ReadAge(RunSlot::Revision(self.revision))).await;
+            let Reply::Age(ms) = reply.map_err(without_effect)? else {
+                return Err(Error::wrong_reply());
+            };
+            let age = Duration::from_millis(ms);
+            if age >= clock::now() - time {
+                return Ok(false);
+            } else if age + Duration::from_millis(1) < asked_at - time {
+                break;
+            }
+        }
+        Ok(true)
     }
 
     /// A retried row replaces its earlier attempt, so the memory grows with the rows, and not with the revisions.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use tollgate_client::runs::{Amend, Run};
 use tollgate_ledger::{Key, RunId, Tier, WalletId};
 use tollgate_local::Remote;
-use tollgate_wire::Refusal;
+use tollgate_wire::{Refusal, clock};
 
 use self::{file::Sheet, report::Progress};
 use super::transfer::NOT_WITH_CSV;
@@ -51,6 +51,7 @@ pub async fn pay(
     remote: &Remote,
     format: Format,
 ) -> Result<Exit> {
+    let latest = Amend::LatestAt(clock::now());
     let name = name.context(
         "name this payroll, as in --key salaries-2027-01, also if the file has a `key` column. \
          Only that can tell a second run of it from the next payroll",
@@ -58,7 +59,7 @@ pub async fn pay(
     let Sheet { rows, assets } = Sheet::read(path, from, terms.total.is_some())?;
     let Terms { owner, count, total, dry_run, amend, again, hold_for } = terms;
     let usual = Run::new(RunId { owner, name }, rows);
-    let (amend, hold_for) = (amend.then_some(Amend::Latest), hold_for.unwrap_or(usual.hold_for));
+    let (amend, hold_for) = (amend.then_some(latest), hold_for.unwrap_or(usual.hold_for));
     let run = Run { tier, hold_for, count, total, dry_run, amend, again, ..usual };
     run.check().map_err(anyhow::Error::msg)?;
 

@@ -443,6 +443,25 @@ async fn a_hold_names_its_run_only_for_a_token_that_reaches_the_owner() {
 }
 
 #[tokio::test]
+async fn an_amending_command_that_was_held_up_does_not_undo_a_later_amendment() {
+    let (group, folder) = (Group::new().await, TempDir::new().unwrap());
+    group.pay("10,900001,10\n", "--key jan").await.says(0, "");
+    // The command waits for its file, and so has begun once that is open.
+    let path = folder.path().join("slow.csv");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let line = format!("transfer --csv {} --key jan --amend", path.display());
+    let amend = async {
+        let open = tokio::task::spawn_blocking(|| std::fs::File::create(path));
+        let mut file = open.await.unwrap().unwrap();
+        group.pay(ROWS, "--key jan --amend").await.says(0, "paid now: 1 row");
+        std::io::Write::write_all(&mut file, format!("{HEADER}{ROWS}10,900003,5\n").as_bytes())
+            .unwrap();
+    };
+    tokio::join!(group.0.run(&line), amend).0.says(3, "It has changed meanwhile");
+    assert_eq!(group.paid().await, [10, 20, 0]);
+}
+
+#[tokio::test]
 async fn an_amendment_of_no_run_pays_nobody() {
     let group = Group::new().await;
     group.pay(ROWS, "--key jan").await.says(0, "");
