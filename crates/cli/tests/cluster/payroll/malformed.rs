@@ -27,7 +27,10 @@ async fn a_control_row_or_shifted_cells_pay_nobody() {
             "name,team,to,amount,note\nA,4,11,9,\nB,4,12,9,\nC, Jr,4,13,9000\n",
             "row 3 has its numbers",
         ),
-        ("name,to,amount,bonus,note\nA,11,9,1,\nB,12,9,1,\n13,9,1,,\n", "row 3 has its numbers"),
+        (
+            "name,to,amount,bonus,note\nA,11,9,1000,\nB,12,9,1000,\n13,9,1000,,\n",
+            "row 3 has its numbers",
+        ),
         ("\"to\",\"amount\"\n\"11\",\"2500\"\n\"12\",\"31", "row 2 of"),
     ] {
         dev.run(&file.pay(text, "--from 90 --key jan")).await.says(1, cause);
@@ -97,7 +100,7 @@ async fn an_amount_with_a_comma_is_refused_among_numeric_references() {
     for (text, cause) in [
         ("to,amount,reference\n11,950,47110\n12,900,47111\n13,1,200\n", "row 3 has 1,200"),
         ("to,amount,reference\n11,950,4711\n12,900,4712\n13,1250,50\n", "row 3 has 1250,50"),
-        ("to,amount,days\n11,950,5\n12,2,500\n13,1,200\n14,900,7\n", "row 2 has 2,500"),
+        ("to,amount,days\n11,950,5000\n12,2,500\n13,1,200\n14,900,7\n", "row 2 has 2,500"),
     ] {
         dev.run(&file.pay(text, "--from 90 --key jan")).await.says(1, cause);
     }
