@@ -22,3 +22,5 @@
 **Among numbers.** `1,200` was still paid as 1 where the other rows have numbers after the amount too. Such a row is now refused if it stands out from the rows that can be read in only one way: its amount is under a hundredth of their least, or its reference is under a quarter of their least. Comparing the lengths of the references was simpler, but refuses every file whose rows are numbered past 9. A row that resembles all the others in both cells is a sound file to any reader, and only `--total` catches it.
 
 **No row need look odd.** A tester (a model) showed that a file in which every row has `1,200` was still paid. Each comparison with the other rows had only moved the gap, so they are gone. Any row whose amount and next cell can be read as one number now needs `--total`, unless that reading leaves it without a payee. The cost is that a sound file with commas needs `--total` if its references or hours have two digits, or three beside a small amount. The test is `a_row_that_can_be_read_in_two_ways_needs_a_total_although_no_row_looks_odd`.
+
+**One decimal, or a currency.** A tester (a model) noted that `12,5` was still paid as 12, and `1,200 EUR` as 1. A single digit now counts as a decimal, and one word or sign after the digits is passed over. So a sound file also needs `--total` if the cell after an amount is like `5` or `12 May`. The last test has these cases.

@@ -17,7 +17,7 @@ pub struct Shifts {
     shapes: BTreeMap<Shape, (usize, usize)>,
     /// The places of the wallets' columns that come after the amount.
     later_wallets: Vec<usize>,
-    /// The first row whose amount may run on into the next cell, as `1,200` and `12,50` may, and that text.
+    /// The first row whose amount may run on into the next cell, as `1,200`, `12,5` and `12,50 EUR` may, and that text.
     run_on: Option<(usize, String)>,
     /// The first row of each shape that has a space after a comma, as a name like `Cy, Jr` does.
     spaced: BTreeMap<Shape, usize>,
@@ -60,9 +60,11 @@ impl Shifts {
     /// The amount and the next cell, if they are written as one number with a comma would be.
     fn run_on_of(&self, row: Row) -> Option<String> {
         let (amount, next) = (row.text("amount"), row.cells().nth(self.amount + 1)?);
-        let is_group = next.find('.').unwrap_or(next.len()) == 3 && next.matches('.').count() <= 1;
-        let is_cents = next.len() == 2 && !next.contains('.');
-        let runs_on = is_number(next) && (is_cents || is_group && amount.len() <= 3);
+        let digits = without_unit(next);
+        let is_group =
+            digits.find('.').unwrap_or(digits.len()) == 3 && digits.matches('.').count() <= 1;
+        let is_cents = digits.len() <= 2 && !digits.contains('.');
+        let runs_on = is_number(digits) && (is_cents || is_group && amount.len() <= 3);
         runs_on.then(|| format!("{amount},{next}")).filter(|it| row.source().contains(it))
     }
 
@@ -107,4 +109,9 @@ impl Shifts {
 fn is_number(cell: &str) -> bool {
     cell.starts_with(|it: char| it.is_ascii_digit())
         && cell.bytes().all(|it| it.is_ascii_digit() || it == b'.')
+}
+
+/// A cell without the one word or sign at its end, which may be a currency.
+fn without_unit(cell: &str) -> &str {
+    cell.trim_end_matches(|it: char| !it.is_ascii_digit() && !it.is_whitespace()).trim_end()
 }

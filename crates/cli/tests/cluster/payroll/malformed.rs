@@ -120,6 +120,9 @@ async fn a_row_that_can_be_read_in_two_ways_needs_a_total_although_no_row_looks_
         ("to,amount,reference\n11,1,200\n12,2,500\n", 3),
         ("to,amount,hours\n11,1250,50\n12,1300,25\n", 2_550),
         ("amount,to,reference\n1,200,11\n", 1),
+        ("to,amount,reference\n11,12,5\n", 12),
+        ("to,amount,reference\n11,1,200 EUR\n", 1),
+        ("to,amount,reference\n11,12,50€\n", 12),
     ]
     .into_iter()
     .enumerate()
