@@ -10,4 +10,4 @@
 
 **Tests.** `a_store_is_current_only_if_it_can_be_restored_and_always_gets_there`, which is seeded, `a_folder_with_another_stores_marker_is_not_written` and `attaching_again_makes_no_store_of_a_bare_mount_point_unless_told_to`.
 
-**Cost.** About one listing and up to four reads for each shard and second. A new leader takes up to 2 s longer to be `current`. A shard that cannot ship makes the one before it `unverified` too. A loss is noticed within 10 s, and damage only when its object's turn comes.
+**Cost.** About one listing and up to four reads for each shard and second. A debug build with 32 idle shards and a folder took 5.6% of a core in two runs, where `fc1cbfc0` took 2.7% and 3.0%. A new leader takes up to 2 s longer to be `current`. A shard that cannot ship makes the one before it `unverified` too. A loss is noticed within 10 s, and damage only when its object's turn comes.

@@ -206,6 +206,7 @@ async fn a_store_is_current_only_if_it_can_be_restored_and_always_gets_there() {
     for seed in (0..seeds).chain([59, 154]) {
         live_through_faults(seed).await;
     }
+    a_loss_in_a_long_log_is_noticed_before_a_scrub_gets_there().await;
     two_stores_at_one_url_are_not_current().await;
     a_deposed_leader_that_writes_late_makes_no_second_history().await;
 }
@@ -256,6 +257,15 @@ async fn live_through_faults(seed: u64) {
         cluster.live(seconds).await;
         cluster.await_current(&what).await;
     }
+}
+
+/// Bug 543.
+async fn a_loss_in_a_long_log_is_noticed_before_a_scrub_gets_there() {
+    let mut cluster = Cluster::new(1, None);
+    cluster.live(900).await;
+    cluster.store.state().objects.retain(|name, _| !name.ends_with("/000000400"));
+    cluster.live(13).await;
+    cluster.await_current("13 s after the loss").await;
 }
 
 /// Bug 543. That is what a machine has whose volume is not mounted.
