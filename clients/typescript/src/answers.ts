@@ -75,6 +75,8 @@ export const outcome = z.object({
   caused_by: text.nullable(),
   ticket: text.nullable(),
   term: count.nullable(),
+  /** While it is tentative: the shard that `term` is of. A doubling changes which shard a payer is on. */
+  shard: count.optional(),
   depends_on: z.array(text),
   /** If it has legs, `to` is null and `amount` is their sum. */
   legs: z.array(legOutcome).optional(),

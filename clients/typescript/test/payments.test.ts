@@ -159,6 +159,7 @@ test("settle follows a ticket to its revert, and the payee's stream says so", as
   await dev.fault("isolate-leader", 0, 3_600_000);
   const outcome = await ledger.transfer({ ...payment, tier: "instant" });
   assert.equal(outcome.status, "tentative");
+  assert.equal(outcome.shard, 0);
   await assert.rejects(ledger.settle(outcome, { deadlineMs: 500 }), { effect: "unknown" });
   await dev.fault("kill-leader", 0);
   const { status, reason } = await ledger.settle(outcome);
