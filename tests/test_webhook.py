@@ -352,6 +352,58 @@ def test_an_event_from_before_version_20_keeps_its_id(receiver, start, tmp_path)
     assert credited(receiver) == 1024 + 3
 
 
+def test_a_payment_of_version_20_counts_once_although_the_backup_is_older(
+    receiver, start, tmp_path
+):
+    words = receiver.url, "--types=any_credit", "--from-start"
+    with Fleet(build(LAST_RELEASE), tmp_path) as old:
+        found_alone(old, "--shards=1")
+        old.run("backup", "backup")
+        new = old.by(BINARY)
+        new.restart("a")
+        new.run("upgrade", "finalize")
+        pay_each(new, 1)
+        webhook = start(*words, **access(tmp_path))
+        until(lambda: credited(receiver) == 1024 + 1)
+        webhook.terminate()
+        webhook.wait()
+        new.run("export", "export")
+    with restored(tmp_path / "restored") as fleet:
+        pay_each(fleet, 2)
+        start(*words, **access(fleet.folder))
+        until(lambda: 2 in receiver.amounts())
+    assert credited(receiver) == 1024 + 3
+
+
+class DeliveredAgain(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=DeliveredAgain, reason="bug 547")
+def test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered(receiver, start, tmp_path):
+    words = receiver.url, "--types=any_credit", "--from-start"
+    with Fleet(BINARY, tmp_path) as fleet:
+        found_alone(fleet, "--shards=1")
+        webhook = start(*words, **access(tmp_path))
+        pay_each(fleet, 1)
+        until(lambda: 1 in receiver.amounts())
+        webhook.terminate()
+        webhook.wait()
+        fleet.run("backup", "backup")
+        fleet.run("export", "export")
+    (tmp_path / "second").mkdir()
+    with restored(tmp_path / "first") as fleet:
+        fleet.run("backup", "../second/backup")
+        fleet.run("export", "../second/export")
+    with restored(tmp_path / "second/restored") as fleet:
+        pay_each(fleet, 2)
+        start(*words, **access(fleet.folder))
+        until(lambda: 2 in receiver.amounts())
+    assert credited(receiver) == 1024 + 3
+    if receiver.amounts().count(1024) > 1:
+        raise DeliveredAgain
+
+
 def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tmp_path):
     authority, context, server = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), Receiver()
     authority.issue_cert("127.0.0.1").configure_cert(context)

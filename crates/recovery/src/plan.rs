@@ -9,7 +9,7 @@ use anyhow::Result;
 use foldhash::HashMap;
 use tollgate_ledger::{
     Amount, Fact, PartId, Reason, RunEntry, RunFact, RunId, RunRecord, ShardId, Step, Tally,
-    Transfer, TransferId, VERSION_19, Version, with_encoding,
+    Transfer, TransferId, with_encoding,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,7 +29,6 @@ pub struct Plan<'a> {
     pub(crate) wallets: Wallets,
     /// Tells the events beyond the backup from any others.
     pub(crate) hash: u64,
-    version: Version,
     runs: BTreeMap<Place, RunFact>,
     /// The refunds whose tally no event has told, each with its payment.
     uncounted: HashMap<TransferId, PartId>,
@@ -45,7 +44,6 @@ impl<'a> Plan<'a> {
             stories: Stories::default(),
             wallets: Wallets::default(),
             hash: 0,
-            version: VERSION_19,
             runs: BTreeMap::new(),
             uncounted: HashMap::default(),
             paid: BTreeMap::new(),
@@ -95,16 +93,13 @@ impl<'a> Plan<'a> {
         self.wallets.note_closing(fact, Witness::Event(place), at_ms);
         match record.fact {
             Fact::Run(fact) => _ = self.runs.insert(place, *fact),
-            Fact::Transfer { transfer, step, .. } => {
-                self.version = self.version.max(transfer.version());
-                match (transfer.refund_of().cloned(), step) {
-                    (Some(payment), Step::Completed | Step::Debited(_)) => {
-                        self.uncounted.insert(transfer.id, payment);
-                    }
-                    (Some(_), Step::Counted(_)) => _ = self.uncounted.remove(&transfer.id),
-                    _ => {}
+            Fact::Transfer { transfer, step, .. } => match (transfer.refund_of().cloned(), step) {
+                (Some(payment), Step::Completed | Step::Debited(_)) => {
+                    self.uncounted.insert(transfer.id, payment);
                 }
-            }
+                (Some(_), Step::Counted(_)) => _ = self.uncounted.remove(&transfer.id),
+                _ => {}
+            },
             _ => {}
         }
         Ok(())
@@ -140,11 +135,6 @@ impl<'a> Plan<'a> {
         &mut self,
     ) -> impl Iterator<Item = (&(TransferId, u8), &mut Option<Amount>)> {
         self.paid.iter_mut().filter(|(_, paid)| paid.is_none())
-    }
-
-    /// The version that the restored cluster needs for an ordinary run.
-    pub fn version(&self) -> Version {
-        self.version
     }
 
     pub fn gaps(&self) -> &[Gap] {

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tollgate_backup::{Later, StoreMoment};
 use tollgate_client::Forks;
-use tollgate_ledger::{TransferId, VERSION_20};
+use tollgate_ledger::TransferId;
 use tollgate_local::Remote;
 use tollgate_recovery::{Input, Mode, Plan};
 
@@ -97,10 +97,10 @@ pub async fn run(
         events: &events,
     };
     let mut plan = Plan::new(input).context("nothing was recovered")?;
-    restored.require(if past_gaps { VERSION_20 } else { plan.version() }, &remote).await?;
+    restored.finalize_upgrade(&remote).await?;
     restored.look_up_refunded(&mut plan).await?;
     ensure!(
-        restored.version().await? < VERSION_20 || tollgate_recovery::admit(&mut restored, &plan, mode).await?,
+        tollgate_recovery::admit(&mut restored, &plan, mode).await?,
         Declined(
             "nothing was recovered, because a run with --past-gaps has had other events, and has gone past \
              what those lack. Give the same events again, or restore again and give all events to one run"

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use tollgate_client::Client;
-use tollgate_ledger::{Books, Recovered, ShardId, Tier, Version};
+use tollgate_ledger::{Books, Recovered, ShardId, Tier, VERSION_20, Version};
 use tollgate_local::Remote;
 use tollgate_recovery::{Plan, Shards};
 use tollgate_wire::{Recovery, Refusal, Reply, Request};
@@ -33,7 +33,7 @@ impl<'a> Restored<'a> {
     }
 
     /// The lowest version of a shard that is recovering.
-    pub async fn version(&self) -> Result<Version> {
+    async fn version(&self) -> Result<Version> {
         let mut lowest = Version::MAX;
         for reply in self.client.ask_all(Request::Status).await {
             if let Reply::Status(it) = reply?
@@ -45,12 +45,11 @@ impl<'a> Restored<'a> {
         Ok(lowest)
     }
 
-    /// Finalizes the upgrade, unless the cluster has this version.
-    pub async fn require(&self, version: Version, remote: &Remote) -> Result<()> {
-        if self.version().await? < version {
+    /// Finalizes the upgrade to version 20. The last run needs that, and so do a webhook's lasting IDs.
+    pub async fn finalize_upgrade(&self, remote: &Remote) -> Result<()> {
+        if self.version().await? < VERSION_20 {
             note(format_args!(
-                "This needs version {version}, and the backup is older, so the upgrade of this cluster is \
-                 finalized first."
+                "The backup is from before version 20, so the upgrade of this cluster is finalized first."
             ));
             upgrade::require_newest(self.client, &remote.options()?).await?;
         }
