@@ -158,6 +158,7 @@ in the repository.
 | [recovery-prefix](recovery-prefix.md) | A recovery applies a prefix of each lost shard's events, and skips nothing |
 | [believing-the-store](believing-the-store.md) | A store is believed only after it has been read |
 | [room](room.md) | Why moves are checked twice, and when a copy is deleted |
+| [oracle-and-withdrawn-cover](oracle-and-withdrawn-cover.md) | A seed on which the oracle was wrong about pending value that rests on a capped wallet |
 | [outside-runs](outside-runs.md) | Every run of the check from outside, and the cause of each that failed |
 | [simulator](simulator.md) | A whole cluster runs on one thread from a seed, under an oracle that sees everything |
 | [liveness](liveness.md) | The simulator demands progress from a majority while the other replicas' faults go on |
@@ -738,11 +739,25 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [574](bugs/bug-574-openings-and-closings-name-no-token.md) | `opened` and `closed` events named no token |
 | [575](bugs/bug-575-empty-settings-fall-back-to-the-environment.md) | Python took an empty URL, token or CA from the environment |
 | [576](bugs/bug-576-a-shed-resend-is-called-not-made.md) | The command line said "was not made" of a transfer that it had not looked for |
+| [577](bugs/bug-577-later-request-passed-a-batchs-row.md) | A later request passed a batch's waiting row |
 | [578](bugs/bug-578-declined-run-had-paid-rows.md) | A run answered `declined` after it had paid rows |
+| [579](bugs/bug-579-named-group-was-not-awaited.md) | A spend that named a waiting group was rejected |
 | [580](bugs/bug-580-closing-after-a-conflict.md) | A wallet was closed after a later closing had got `conflict` |
 | [581](bugs/bug-581-terms-repeated-across-a-doubling.md) | A wallet's stream repeated `term` events across a doubling |
+| [582](bugs/bug-582-recovery-rewrites-a-returned-row.md) | `recover` rewrote a payroll that had a returned row |
+| [583](bugs/bug-583-recovery-without-a-backup-refused.md) | The runbook's recovery without a backup was refused |
+| [584](bugs/bug-584-recovery-stopped-by-a-reused-key.md) | One forgotten payment stopped the whole recovery of a halted channel |
 | [585](bugs/bug-585-second-restore-reverted-a-payment.md) | A second restore called the first one's completed payment `reverted` |
 | [586](bugs/bug-586-scratch-folder-removed-a-backup.md) | A command removed a user's folder that had the name of its scratch folder |
 | [587](bugs/bug-587-verify-read-the-originals-base.md) | `backup --verify` passed an incomplete copy in silence |
 | [588](bugs/bug-588-recovery-resets-a-version.md) | A recovery forgets a freeze or a bound that changed nothing |
 | [589](bugs/bug-589-old-bytes-in-the-active-segment.md) | `rsync --checksum --inplace` puts an old log back unnoticed (open) |
+| [590](bugs/bug-590-forgotten-owner-paid-again.md) | A forgotten `--owner` paid a payroll twice |
+| [591](bugs/bug-591-another-firms-row-called-paid.md) | At version 19, another firm's row was called paid |
+| [592](bugs/bug-592-repeat-from-another-payer-missed.md) | A repeat from another payer was missed |
+| [593](bugs/bug-593-delayed-amendment-undid-a-later-one.md) | A delayed `--amend` paid a row that a later amendment had removed |
+| [594](bugs/bug-594-given-up-run-blocked-another.md) | A run that was given up blocked another owner's payroll |
+| [595](bugs/bug-595-amended-run-overloaded.md) | A large run got only 429s after several amendments |
+| [601](bugs/bug-601-recovery-lends-an-ended-overdraft.md) | `recover` left a wallet in debt, and did not say so |
+| [602](bugs/bug-602-last-run-drops-whole-outcomes.md) | The last run left out whole outcomes behind an endless debit |
+| [603](bugs/bug-603-finalize-with-an-old-cluster-file.md) | `upgrade finalize` failed with a cluster file from before a doubling |
