@@ -195,7 +195,8 @@ impl Speculation {
         }
         let takes_theirs = free < i128::from(debit.amount.0) + i128::from(mode.reserved_by_line.0);
         let has_dependents = overlay.is_some_and(|it| it.dependent > 0);
-        if mode.is_behind_refund || takes_theirs && !mode.reserved_by_line.is_zero() {
+        let starves_refund = mode.starves_refund(overlay, balance, debit.amount.0.into());
+        if starves_refund || takes_theirs && !mode.reserved_by_line.is_zero() {
             Funding::Blocked(Obstacle::Turn)
         } else if takes_theirs && has_dependents && !planted::bug("force-without-draining") {
             Funding::Blocked(Obstacle::ReservedFunds)

@@ -2,6 +2,7 @@
 
 mod ceilings;
 mod extremes;
+mod turns;
 
 use std::{collections::VecDeque, time::Instant};
 
