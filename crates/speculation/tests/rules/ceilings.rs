@@ -56,6 +56,27 @@ fn a_payment_that_is_short_or_capped_hears_nothing_of_the_ceiling() {
     }
 }
 
+/// Bug 598. Its sender can have that value withdrawn, and so pay nothing.
+#[test]
+fn nor_does_a_strangers_payment_until_the_pending_value_that_it_spends_is_final() {
+    let spend = |room, by| {
+        let mut shard = shard(room);
+        shard.lead(&Step::Submit((Form::Redemption, 2, 2, 5_000), false));
+        shard.commit(usize::MAX);
+        shard.lead(&Step::Offer(2, 100));
+        let payment = shard.transfer((Form::Payment, 2, 4, 50));
+        let mode = Mode { instant: true, by, ..Mode::default() };
+        (shard.speculation.submit(shard.now, &shard.books, &Linked, &payment, mode), shard)
+    };
+    for (room, balance) in [(49, 9_000 - 49), (50, 9_000)] {
+        let (verdict, mut shard) = spend(room, TokenId::of(&TIED));
+        assert!(matches!(verdict, Verdict::Tentative(_)), "{verdict:?} with room for {room}");
+        shard.lead(&Step::Commit(usize::MAX));
+        assert_eq!(shard.balance(4), balance);
+    }
+    assert_eq!(spend(49, TokenId::default()).0, Verdict::Rejected);
+}
+
 #[test]
 fn nor_does_a_group_that_fails_for_another_member() {
     for room in [1, 8_000] {
