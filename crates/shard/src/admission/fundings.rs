@@ -31,6 +31,8 @@ pub(crate) enum Hope {
 pub(super) enum Prospect {
     /// It has arrived, or never will.
     Nothing,
+    /// No funding is coming, but an offer that the wallet's ceiling keeps out has yet to end.
+    Unfitting,
     /// Its ID is unused, so nothing comes of it until its sender tries again.
     Unused,
     /// Its shard, which is this one, cannot be asked.

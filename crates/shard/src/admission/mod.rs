@@ -377,7 +377,7 @@ impl Admission {
                 if delay == Delay::Blocked(Obstacle::Shortfall)
                     && waiter.awaits_unfitting_offers(cx.books, speculation, review.roll)
                 {
-                    prospect = prospect.max(Prospect::Live);
+                    prospect = prospect.max(Prospect::Unfitting);
                 }
                 let has_asked = waiter.needs_roll_call();
                 let course =

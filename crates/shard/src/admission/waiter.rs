@@ -257,6 +257,10 @@ impl Waiter {
         let is_overdue = self.is_overdue(now, wait, peers);
         let missing = || self.roll_call.and_then(|call| peers.missing(call));
         let pending = |away: Option<ShardId>| Course::Refuse(Refusal::FundsPending(away));
+        let transfer = &self.submission.transfer;
+        let is_narrowed = transfer.up_to() > Some(transfer.amount);
+        let awaits_offers =
+            if short { prospect == Prospect::Unfitting } else { is_narrowed && awaits_all };
         match prospect {
             Prospect::Nothing if short && planted::bug("no-roll-call") => return Course::Reject,
             Prospect::Nothing if short && is_over => {
@@ -276,8 +280,11 @@ impl Waiter {
             _ if is_over && now >= since + wait && !short && planted::bug("late-money-rejects") => {
                 return Course::Reject;
             }
+            // A resend would have to wait for newer offers, and on a busy wallet there always are some.
+            _ if awaits_offers && missing().is_none() => {}
             _ if is_over && now >= since + wait => return pending(missing()),
             Prospect::Nothing
+            | Prospect::Unfitting
             | Prospect::Unused
             | Prospect::Unreachable(_)
             | Prospect::Unconfirmed

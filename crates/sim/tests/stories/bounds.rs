@@ -169,6 +169,45 @@ fn payments_that_a_ceiling_keeps_out_hold_up_no_sweep_and_no_decline() {
     ));
 }
 
+/// Bug 597. Each offer outlasts `funds_wait_ms`, and a resend would meet newer ones.
+#[test]
+fn nor_do_they_if_their_shard_is_slow() {
+    let payments = steady_payments(2);
+    tollgate_sim::tell(&format!(
+        "
+        set funds_wait_ms 50
+        fund alice 9000
+        fund bob 98
+        ceiling bob 100                    => final 98, max 100
+        slow disks of alice by 100ms
+        {payments}
+        send bob carol 99 safe
+        {payments}
+        heard bob:1                        => rejected, insufficient_funds
+        begin to sweep bob carol 5000 safe
+        {payments}
+        heard bob:2                        => completed, paying 98
+        "
+    ));
+}
+
+/// Bug 597. A resend would be narrowed to include newer pending value.
+#[test]
+fn a_sweep_of_a_busy_wallet_waits_for_the_pending_value_that_it_includes() {
+    let payments = steady_payments(2);
+    tollgate_sim::tell(&format!(
+        "
+        set funds_wait_ms 50
+        fund alice 9000
+        slow disks of alice by 100ms
+        {payments}
+        begin to sweep bob carol 5000 safe
+        {payments}
+        heard bob:1                        => completed, paying 330
+        "
+    ));
+}
+
 /// Bug 561.
 #[test]
 fn an_instant_chargeback_does_not_wait_for_credits_that_it_does_not_need() {
