@@ -681,6 +681,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
+| [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (open) |
 | [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
 | [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |
 | [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |
@@ -722,16 +723,28 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [545](bugs/bug-545-slow-link-never-finished.md) | Work on a slow link never ended |
 | [546](bugs/bug-546-hung-store-blocked-others.md) | A store that hung blocked the others |
 | [547](bugs/bug-547-webhook-after-a-restore.md) | After a restore, a webhook delivered all history under new IDs |
+| [548](bugs/bug-548-reports-about-a-store-mislead.md) | Reports about a store mislead (open) |
+| [549](bugs/bug-549-earlier-store-is-not-read.md) | History that a store has is not served (open) |
+| [550](bugs/bug-550-two-histories-after-an-outage.md) | `restore` sees two histories after an outage of the store (open) |
 | [551](bugs/bug-551-recover-under-a-newer-retention.md) | `recover` timed out if the retention was newer than the backup |
 | [552](bugs/bug-552-recovery-holds-everything-in-memory.md) | `recover` and `init --restore` held everything in memory |
 | [553](bugs/bug-553-moves-fill-healthy-machines.md) | Moves and repairs filled healthy machines' disks and memory |
+| [554](bugs/bug-554-shared-history-copied-per-half.md) | Each half copies the history that it shares (open) |
 | [555](bugs/bug-555-damaged-history-fills-the-disk.md) | One flipped bit filled a disk that was 75% full |
 | [556](bugs/bug-556-doubling-of-linked-or-mounted-folders.md) | A doubling stopped every server, or gave two halves one history |
 | [557](bugs/bug-557-doubling-of-many-shards-deposes-leaders.md) | `reshard` of 256 shards deposed leaders, and refused itself |
+| [558](bugs/bug-558-trust-disk-from-before-a-doubling.md) | `trust-disk` never serves from a disk from before a doubling (open) |
 | [559](bugs/bug-559-void-beside-a-group.md) | A void that raced a group was never answered |
+| [560](bugs/bug-560-fixed-times-fail-at-size.md) | Fixed times fail at size (open) |
 | [561](bugs/bug-561-busy-wallet-waited-for-ever.md) | A busy wallet could not be swept or charged back |
+| [562](bugs/bug-562-gateway-keeps-a-stuck-connection.md) | A gateway keeps a stuck connection (open) |
+| [563](bugs/bug-563-bytes-read-twice-under-gvisor.md) | Servers read bytes twice under gVisor (open) |
 | [564](bugs/bug-564-sound-payrolls-refused.md) | Sound payrolls were refused |
+| [565](bugs/bug-565-no-alert-at-the-memory-budget.md) | No alert fires when the memory budget refuses wallets (open) |
+| [566](bugs/bug-566-wrong-advice.md) | Some advice is wrong, or too drastic (open) |
+| [567](bugs/bug-567-largest-window-drains-slowly.md) | Escrow takes 17 s to resolve with the largest `window` (open) |
 | [568](bugs/bug-568-two-moves-empty-a-home.md) | Two `replace` commands emptied a home, and both said "Done." |
+| [569](bugs/bug-569-warnings-about-spares.md) | A few lost packets cause a minute of warnings (open) |
 | [570](bugs/bug-570-flaws-of-the-dashboard.md) | Smaller flaws of the dashboard |
 | [571](bugs/bug-571-the-combiner-runs-the-callers-generators.md) | A shared Python client ran its callers' generators on another thread |
 | [572](bugs/bug-572-the-url-flag-loses-to-the-environment.md) | `--url` lost to `TOLLGATE_CLUSTER` |
@@ -758,6 +771,9 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [593](bugs/bug-593-delayed-amendment-undid-a-later-one.md) | A delayed `--amend` paid a row that a later amendment had removed |
 | [594](bugs/bug-594-given-up-run-blocked-another.md) | A run that was given up blocked another owner's payroll |
 | [595](bugs/bug-595-amended-run-overloaded.md) | A large run got only 429s after several amendments |
+| [597](bugs/bug-597-busy-wallet-at-a-long-round-trip.md) | With slow peers, a busy wallet still could not be swept |
+| [598](bugs/bug-598-reverted-payments-revealed-a-balance.md) | Reverted payments revealed a capped wallet's balance |
+| [599](bugs/bug-599-hung-store-delayed-forced-payments.md) | A hung store delayed a rich wallet's forced payments |
 | [601](bugs/bug-601-recovery-lends-an-ended-overdraft.md) | `recover` left a wallet in debt, and did not say so |
 | [602](bugs/bug-602-last-run-drops-whole-outcomes.md) | The last run left out whole outcomes behind an endless debit |
 | [603](bugs/bug-603-finalize-with-an-old-cluster-file.md) | `upgrade finalize` failed with a cluster file from before a doubling |
