@@ -110,7 +110,7 @@ pub(crate) async fn is_torn(
             return Ok(true);
         }
     }
-    let holds = client.holds_of_runs(holds).await?;
+    let holds = client.known_holds(holds).await?;
     Ok(holds.values().filter_map(run_of).any(|run| revised.contains(&run)))
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use tollgate_ledger::{Key, TransferId, WalletId};
+use tollgate_ledger::{Key, RunId, TransferId, WalletId};
 use uuid::Builder;
 
 /// The stem that a run of this `owner` tries if another run has taken `stem`.
@@ -33,12 +33,22 @@ pub fn of_namesake(name: &Key, nth: usize) -> Key {
     derive(name, &format!("namesake{nth}"))
 }
 
+/// The run that a hold's key suggests, unless that is a hash. If it names no owner, the payer is taken for that.
+pub fn likely_run_of(hold: &TransferId) -> Option<RunId> {
+    let (stem, _) = numbered(hold.key.as_text()?, ".hold")?;
+    let (name, owner) = numbered(stem, ".of").unwrap_or((stem, hold.wallet.get()));
+    Some(RunId { owner: WalletId::new(owner), name: name.parse().ok()? })
+}
+
+/// The base and the number of a key that ends with this `word` and a number.
+fn numbered<'a>(key: &'a str, word: &str) -> Option<(&'a str, u64)> {
+    let (base, number) = key.rsplit_once(word)?;
+    Some((base, number.parse().ok()?))
+}
+
 /// Whether `id` is that of a hold of the run with this `name`, or of a later attempt at one of its `rows`.
 pub fn is_derived(id: &TransferId, name: &Key, rows: &HashSet<&TransferId>) -> bool {
-    let base = |word| {
-        let (base, number) = id.key.as_text()?.rsplit_once(word)?;
-        number.parse::<u32>().ok().and(base.parse::<Key>().ok())
-    };
+    let base = |word| numbered(id.key.as_text()?, word)?.0.parse::<Key>().ok();
     base(".hold").is_some_and(|it| it == *name)
         || base(".try").is_some_and(|key| rows.contains(&TransferId { wallet: id.wallet, key }))
 }

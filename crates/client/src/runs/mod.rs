@@ -31,6 +31,7 @@ use tollgate_wire::Refusal;
 use self::{driver::Driver, requests::Requests};
 pub use self::{
     holds::run_of,
+    keys::likely_run_of,
     report::{Report, RowReport, RowState, Stop},
 };
 use crate::{Client, Error};

@@ -17,7 +17,6 @@ use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest, clock};
 use super::{
     keys,
     requests::{Requests, invalid, refused, without_effect},
-    run_of,
 };
 use crate::{Client, Error};
 
@@ -243,14 +242,14 @@ fn pages(rows: &[RunRow]) -> Vec<(usize, Vec<RunRow>)> {
 }
 
 impl Client {
-    /// Those of these holds that [name a run](run_of), unless they are unknown or forgotten.
-    pub async fn holds_of_runs(
+    /// These holds, unless they are unknown or forgotten.
+    pub async fn known_holds(
         &self,
         holds: HashSet<TransferId>,
     ) -> Result<HashMap<TransferId, Transfer>, Error> {
         let look_up =
             async |hold: TransferId| match self.lookup(hold.clone(), None, Tier::Instant).await {
-                Ok(found) => Ok(run_of(&found.transfer).map(|_| (hold, found.transfer))),
+                Ok(found) => Ok(Some((hold, found.transfer))),
                 Err(it) if matches!(it.refusal(), Some(Refusal::NotFound | Refusal::Expired)) => {
                     Ok(None)
                 }

@@ -19,13 +19,12 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tollgate_backup::{Later, StoreMoment};
 use tollgate_client::Forks;
-use tollgate_ledger::TransferId;
 use tollgate_local::Remote;
 use tollgate_recovery::{Input, Mode, Plan};
 
 use self::{
     events::Events,
-    runs::PaidRows,
+    runs::{PaidRows, Trusted},
     shards::Restored,
     summary::{SHOWN_MAX, Summary},
 };
@@ -48,9 +47,10 @@ pub struct Args {
     /// Take the likeliest reading where an earlier release's export has two
     #[arg(long)]
     guess: bool,
-    /// Believe that this hold from before version 20 belongs to the payroll run that its reference names
-    #[arg(long, value_name = "ID")]
-    trust_hold: Vec<TransferId>,
+    /// Believe that this hold from before version 20 belongs to the payroll run that its reference names. For a
+    /// hold that is lost, give the run's name too, and its owner if it has one
+    #[arg(long, value_name = "ID[=NAME[@OWNER]]")]
+    trust_hold: Vec<Trusted>,
     #[command(flatten)]
     source: SourceFlags,
     #[command(flatten)]
@@ -108,17 +108,18 @@ pub async fn run(
         )
     );
 
-    let mut refused_runs = runs::send(&client, plan.runs()).await?;
-    restored.paid_rows = PaidRows::new(unrecorded);
+    let records = plan.runs();
+    restored.paid_rows = PaidRows::new(unrecorded, &records);
+    let mut refused_runs = runs::send(&client, records).await?;
     let mut report = tollgate_recovery::recover(&mut restored, &plan, mode).await?;
     // A revision that is made up would take the place of the true one, so it waits until no more events can come.
     let is_chosen =
         files.is_empty() && StoreMoment::of(&client.cluster()).is_some_and(|it| it.is_chosen);
-    let (unrecorded, refused) =
+    let (runs, refused) =
         restored.paid_rows.complete(&client, &trust_hold, past_gaps || is_chosen).await?;
     refused_runs.extend(refused);
     report.refused.extend(refused_runs);
-    Ok(Summary { mode, report, gaps: plan.gaps(), guesses, unrecorded }.print(format))
+    Ok(Summary { mode, report, gaps: plan.gaps(), guesses, runs }.print(format))
 }
 
 /// Names what an earlier release's export leaves open, and fails unless that may be guessed.

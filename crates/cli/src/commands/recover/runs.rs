@@ -2,13 +2,20 @@
 //!
 //! A run is on its owner's shard, whose events may end before those of its payers. So each hold names its run, and a
 //! row that was paid from one is recorded again if the run lacks it. Before version 20 only a hold's reference did so,
-//! which anybody can write, so the operator must trust such a hold.
+//! which anybody can write, so the operator must trust such a hold. If the hold is lost too, only its key or the operator
+//! can tell its run.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    str::FromStr,
+};
 
 use anyhow::{Context, Result};
-use tollgate_client::{Client, Error, runs::run_of};
-use tollgate_ledger::{Recovered, RunId, RunRecord, Step, Transfer, TransferId};
+use tollgate_client::{
+    Client, Error,
+    runs::{likely_run_of, run_of},
+};
+use tollgate_ledger::{Recovered, RunId, RunRecord, Step, Transfer, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use crate::output::{counted, warn};
@@ -26,6 +33,35 @@ pub async fn send(client: &Client, runs: BTreeMap<RunId, Vec<RunRecord>>) -> Res
     Ok(refused)
 }
 
+/// A hold that the operator vouches for, with its run if that is named.
+#[derive(Clone)]
+pub struct Trusted(TransferId, Option<RunId>);
+
+impl FromStr for Trusted {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let Some((hold, run)) = text.split_once('=') else { return Ok(Self(text.parse()?, None)) };
+        let (name, owner) = run.split_once('@').map_or((run, None), |(name, it)| (name, Some(it)));
+        let owner = owner.map(str::parse::<WalletId>).transpose()?;
+        Ok(Self(hold.parse()?, Some(RunId { owner, name: name.parse()? })))
+    }
+}
+
+/// What is left to put right about runs.
+#[derive(Default)]
+pub struct Doubts {
+    pub unrecorded: Vec<Unrecorded>,
+    /// The lost holds that have paid what no run in the events has, each with the run that has been guessed.
+    pub lost_holds: BTreeMap<TransferId, Option<RunId>>,
+}
+
+impl Doubts {
+    pub fn is_empty(&self) -> bool {
+        self.unrecorded.is_empty() && self.lost_holds.is_empty()
+    }
+}
+
 /// A paid row that its run still lacks.
 pub struct Unrecorded {
     pub run: RunId,
@@ -38,19 +74,23 @@ pub struct Unrecorded {
 /// The payments from holds that may be those of runs.
 #[derive(Default)]
 pub struct PaidRows {
-    /// The holds that name runs.
+    /// The holds that name runs, and in the end any older ones.
     holds: HashMap<TransferId, Transfer>,
     /// The other holds that have been recovered, while they are active.
     others: HashSet<TransferId>,
     captures: Vec<Transfer>,
+    /// The rows that the events record.
+    recorded: HashSet<TransferId>,
 }
 
 impl PaidRows {
-    /// Begins with the rows that the backup has paid, each after its hold.
-    pub fn new(paid: Vec<(Transfer, Transfer)>) -> Self {
+    /// Begins with the rows that the backup has paid, each after its hold, and with the events' `runs`.
+    pub fn new(paid: Vec<(Transfer, Transfer)>, runs: &BTreeMap<RunId, Vec<RunRecord>>) -> Self {
         let (holds, captures): (Vec<_>, _) = paid.into_iter().unzip();
         let holds = holds.into_iter().map(|it| (it.id.clone(), it)).collect();
-        Self { holds, captures, others: HashSet::new() }
+        let rows = runs.values().flatten().flat_map(RunRecord::rows);
+        let recorded = rows.map(|it| it.payment.id.clone()).collect();
+        Self { holds, captures, recorded, others: HashSet::new() }
     }
 
     pub fn note(&mut self, outcome: &Recovered) {
@@ -77,34 +117,41 @@ impl PaidRows {
         }
     }
 
-    /// Gives the rows that their runs lack. If it `writes`, it first adds those whose holds are sure or `trusted`.
+    /// Gives the rows that their runs lack. If it `writes`, it first adds those whose holds are sure, `trusted` or lost.
     pub async fn complete(
         mut self,
         client: &Client,
-        trusted: &[TransferId],
+        trusted: &[Trusted],
         writes: bool,
-    ) -> Result<(Vec<Unrecorded>, Refused)> {
+    ) -> Result<(Doubts, Refused)> {
         let holds = self.captures.iter().filter_map(Transfer::captured_hold);
         let older = holds.filter(|it| !self.holds.contains_key(it)).collect();
-        self.holds.extend(client.holds_of_runs(older).await?);
-        let mut runs = BTreeMap::<_, Vec<_>>::new();
+        self.holds.extend(client.known_holds(older).await?);
+        let trusted =
+            HashMap::<_, _>::from_iter(trusted.iter().map(|Trusted(hold, run)| (hold, run)));
+        let (mut runs, mut doubts) = (BTreeMap::<_, Vec<_>>::new(), Doubts::default());
         for row in self.captures {
-            let Some(hold) = row.captured_hold().and_then(|it| self.holds.get(&it)) else {
-                continue;
+            let Some(hold) = row.captured_hold() else { continue };
+            let (run, is_trusted) = match (self.holds.get(&hold), trusted.get(&hold)) {
+                (Some(it), word) => (run_of(it), it.run().is_some() || word.is_some()),
+                (None, _) if !writes || self.recorded.contains(&row.id) => continue,
+                (None, Some(Some(run))) => (Some(run.clone()), true),
+                (None, _) => {
+                    let guess = doubts.lost_holds.entry(hold.clone());
+                    (guess.or_insert_with_key(likely_run_of).clone(), true)
+                }
             };
-            let Some(run) = run_of(hold) else { continue };
-            let (is_trusted, hold) =
-                (hold.run().is_some() || trusted.contains(&hold.id), hold.id.clone());
+            let Some(run) = run else { continue };
             runs.entry(run.clone()).or_default().push(Unrecorded { run, row, hold, is_trusted });
         }
-        let (mut unrecorded, mut refused) = (Vec::new(), Vec::new());
+        let mut refused = Vec::new();
         for (id, paid) in runs {
             match complete_run(client, &id, paid, writes).await {
-                Ok(rows) => unrecorded.extend(rows),
+                Ok(rows) => doubts.unrecorded.extend(rows),
                 Err(error) => refused.extend(refusal(&id, error)?),
             }
         }
-        Ok((unrecorded, refused))
+        Ok((doubts, refused))
     }
 }
 

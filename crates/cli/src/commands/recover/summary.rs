@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
+use tollgate_ledger::{RunId, TransferId};
 use tollgate_recovery::{Gap, Mode, Report};
 
-use super::runs::Unrecorded;
+use super::runs::{Doubts, Unrecorded};
 use crate::{
     exit::Exit,
     output::{Format, counted, rfc3339},
@@ -22,7 +23,7 @@ pub struct Summary<'a> {
     pub gaps: &'a [Gap],
     /// What an earlier release's export leaves open, by transfer.
     pub guesses: BTreeMap<String, String>,
-    pub unrecorded: Vec<Unrecorded>,
+    pub runs: Doubts,
 }
 
 fn shown(label: &str, lines: impl ExactSizeIterator<Item = String>) -> Vec<String> {
@@ -34,7 +35,7 @@ fn shown(label: &str, lines: impl ExactSizeIterator<Item = String>) -> Vec<Strin
 impl Summary<'_> {
     pub fn print(self, format: Format) -> Exit {
         let Report { refused, debts, .. } = &self.report;
-        let is_whole = !self.report.is_unfinished() && self.unrecorded.is_empty();
+        let is_whole = !self.report.is_unfinished() && self.runs.is_empty();
         format.report(&self.json(), self.lines().join("\n"));
         Exit::unless(is_whole && refused.is_empty() && debts.is_empty())
     }
@@ -49,12 +50,16 @@ impl Summary<'_> {
         let left_out =
             report.left_out.iter().map(|it| format!("{} of {}", it.name, rfc3339(it.at_ms)));
         let guessed = report.guessed.iter().map(|id| format!("{id}: no event tells its end"));
-        let rows = self.unrecorded.iter().map(|Unrecorded { run, row, hold, .. }| {
+        let rows = self.runs.unrecorded.iter().map(|Unrecorded { run, row, hold, .. }| {
             let payee = row.payee().map(|it| it.to_string()).unwrap_or_default();
             format!(
                 "run {run} lacks {}, which paid {} to {payee} from hold {hold}",
                 row.id, row.amount
             )
+        });
+        let holds = self.runs.lost_holds.iter().map(|(hold, run)| match run {
+            Some(run) => format!("{hold}: its payments are taken for rows of run {run}"),
+            None => format!("{hold}: its payments are in no run"),
         });
         let total = format!(
             "{} recovered, {} already there, {} refused, {} in doubt, {} left out",
@@ -79,6 +84,7 @@ impl Summary<'_> {
                 report.debts.iter().map(|(id, debt)| format!("wallet {id} lacks {debt}")),
             ),
             shown("row", rows),
+            shown("lost hold", holds),
             vec![total],
             self.advice(),
         ]
@@ -87,16 +93,22 @@ impl Summary<'_> {
 
     fn advice(&self) -> Vec<String> {
         let mut advice = Vec::new();
-        if self.unrecorded.iter().any(|it| !it.is_trusted) {
+        if self.runs.unrecorded.iter().any(|it| !it.is_trusted) {
             advice.push(
                 "Before version 20 only its reference tied a hold to a run, and anybody can write one. Add \
                  --trust-hold ID for each of those holds whose wallet does pay that run, or its rows can be paid again."
                     .into(),
             );
         }
-        let is_unfinished = self.report.is_unfinished()
-            || !self.report.refused.is_empty()
-            || !self.unrecorded.is_empty();
+        if !self.runs.lost_holds.is_empty() {
+            advice.push(
+                "Only a hold tells which payroll its payments are rows of. If a lost one was of another payroll than is \
+                 shown, repeat this with --trust-hold ID=NAME@OWNER, or those rows can be paid again."
+                    .into(),
+            );
+        }
+        let is_unfinished =
+            self.report.is_unfinished() || !self.report.refused.is_empty() || !self.runs.is_empty();
         advice.push(match self.mode {
             Mode::Ordinary if is_unfinished => {
                 "Not all is recovered. If you have more events, run this again with those too. Once you have given all \
@@ -120,6 +132,10 @@ impl Summary<'_> {
             json!({"run": run.name.to_string(), "owner": run.owner, "id": row.id.to_string(), "to": row.payee(),
                    "amount": row.amount.0, "hold": hold.to_string(), "trusted": is_trusted})
         };
+        let hold = |(id, run): (&TransferId, &Option<RunId>)| {
+            let (name, owner) = run.as_ref().map(|it| (it.name.to_string(), it.owner)).unzip();
+            json!({"id": id.to_string(), "run": name, "owner": owner})
+        };
         json!({
             "recovered": report.recovered,
             "present": report.present,
@@ -131,7 +147,8 @@ impl Summary<'_> {
             "in_doubt_count": report.in_doubt_count,
             "guessed": Vec::from_iter(guessed.map(|(id, why)| json!({"id": id, "unknown": why}))),
             "debts": Vec::from_iter(report.debts.iter().map(|(id, debt)| json!({"wallet": id, "amount": debt.0}))),
-            "unrecorded_rows": Vec::from_iter(self.unrecorded.iter().map(row)),
+            "unrecorded_rows": Vec::from_iter(self.runs.unrecorded.iter().map(row)),
+            "lost_holds": Vec::from_iter(self.runs.lost_holds.iter().map(hold)),
             "advice": self.advice(),
             "gaps": Vec::from_iter(self.gaps.iter().map(|it| json!({"shard": it.shard, "first": it.first, "last": it.last}))),
         })
