@@ -9,6 +9,7 @@ import pytest
 from conftest import BINARY
 from released.cluster import build
 from released.fleet import Fleet
+from test_groups import pay
 from test_wallets import finals, restored
 
 
@@ -238,3 +239,21 @@ def test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again(tmp_path, nam
         new.run("set", "--reset", "recovering")
         post(new, "runs", name=name, owner=1, rows=[row | {"from": 4}], amend=1)
         assert finals(new.client(), 1, 2, 4) == [70, 30, 100]
+
+
+def test_the_last_run_refuses_all_of_a_group_that_lacks_a_member(tmp_path):
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1", "4")
+        post(lost, "issues", key="funds", to=1, amount=100)
+        lost.run("backup", "backup")
+        lost.client().group([pay(1, 4, 7, it) for it in ("cut", "gone")])
+        post(lost, "transfers", key="later", from_=1, to=4, amount=5)
+        lost.run("export", "lost")
+    keep_events(tmp_path, lambda it: it.get("key") != "gone")
+
+    with restored(tmp_path) as new:
+        assert "1:cut: the events lack other members" in new.refusal(
+            3, "recover", "part.jsonl", "--past-gaps"
+        )
+        assert finals(new.client(), 1, 4) == [95, 5]
