@@ -46,7 +46,7 @@ Where that remaining growth comes from was not measured. The replays' archives a
 **What remains.**
 
 - If the last run is interrupted, the next does not name the guesses that the first made about the backup's escrow. An ordinary run lists those as in doubt.
-- A forced payment whose funding is lost leaves a debt that is not named, since it may have left one anyway.
+- A forced payment whose funding is lost leaves a debt that is not named, since it may have left one anyway. So does a payment that the overdraft has covered in place of lost funding, if the floor is raised later.
 - Events do not say where an upper half begins. That is inferred from the terms that both halves begin with, so a gap there is missed if the half's first event in the input begins a later term, and its parent has one under the same number or ends just before it.
 - The records and paid rows of payrolls are held in memory.
 
