@@ -215,8 +215,17 @@ def test_an_overdraft_that_has_ended_funds_nothing(tmp_path, release):
         assert finals(new.client(), 1, 2, 4) == [0, 10, 90]
 
 
-@pytest.mark.parametrize("name", ["jan", "j" * 64], ids=["guessed", "named"])
-def test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again(tmp_path, name):
+UNNAMED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 600: nothing tells the run"
+)
+
+
+@pytest.mark.parametrize(
+    ("name", "is_named"),
+    [("jan", False), ("j" * 64, True), pytest.param("j" * 64, False, marks=UNNAMED)],
+    ids=["guessed", "named", "neither"],
+)
+def test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again(tmp_path, name, is_named):
     """Bug 600. Only the payee's shard has the payroll. A long name's keys are hashes."""
     row = {"from": 1, "to": 2, "amount": 30}
     with Fleet(BINARY, tmp_path) as lost:
@@ -234,10 +243,13 @@ def test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again(tmp_path, nam
         [hold] = json.loads(new.refusal(3, *last_run, "--json").splitlines()[0])["lost_holds"]
         if name == "jan":
             assert hold == {"id": "1:jan.hold1", "run": "jan", "owner": 1}
-        else:
+        if is_named:
             new.run(*last_run, f"--trust-hold={hold['id']}={name}@1")
         new.run("set", "--reset", "recovering")
-        post(new, "runs", name=name, owner=1, rows=[row | {"from": 4}], amend=1)
+        with new.connect() as http:
+            again = {"name": name, "owner": 1, "rows": [row | {"from": 4}]}
+            assert http.post("/v1/runs", json=again).status_code == 409, "it is paid again"
+        post(new, "runs", **again, amend=1)
         assert finals(new.client(), 1, 2, 4) == [70, 30, 100]
 
 

@@ -10,6 +10,6 @@
 
 **What remains.** The events do not have the owner, and the keys of a long or dated name are hashes. Those rows are safe only once the operator has named their run. Each row would have to carry its run to end that, which would enlarge every row's receipt and events, and change what a resend is compared with.
 
-**Test.** `test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again`.
+**Test.** `test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again`. Its case `neither`, a hashed name that nobody gives, is expected to fail.
 
 **Cost.** A lost hold that was no payroll's is listed too. A wrong guess leaves a run that nobody sent, under the payer's name.
