@@ -774,6 +774,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [597](bugs/bug-597-busy-wallet-at-a-long-round-trip.md) | With slow peers, a busy wallet still could not be swept |
 | [598](bugs/bug-598-reverted-payments-revealed-a-balance.md) | Reverted payments revealed a capped wallet's balance |
 | [599](bugs/bug-599-hung-store-delayed-forced-payments.md) | A hung store delayed a rich wallet's forced payments |
+| [600](bugs/bug-600-rows-recovered-without-their-hold.md) | The last run made a payroll's rows without their run, and said nothing |
 | [601](bugs/bug-601-recovery-lends-an-ended-overdraft.md) | `recover` left a wallet in debt, and did not say so |
 | [602](bugs/bug-602-last-run-drops-whole-outcomes.md) | The last run left out whole outcomes behind an endless debit |
 | [603](bugs/bug-603-finalize-with-an-old-cluster-file.md) | `upgrade finalize` failed with a cluster file from before a doubling |

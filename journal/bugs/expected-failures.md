@@ -10,6 +10,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A payroll of an earlier release](../../docs/known-issues.md#a-payroll-of-an-earlier-release) | no fix, bugs [527](bug-527-repeat-forgotten-with-the-horizon.md), [530](bug-530-namesakes-shared-keys.md) and [353](bug-353-payroll-paid-again.md) | `a_row_of_version_19_is_found_after_the_horizon_has_jumped`, `a_row_that_version_19_has_recorded_for_two_owners_is_paid_for_each`, `a_former_payer_is_found_however_busy_the_payee_has_been` |
 | [A webhook that has missed a restore](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 547](bug-547-webhook-after-a-restore.md) | `test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered` |
 | [A row that nine payers have had](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 592](bug-592-repeat-from-another-payer-missed.md) | `a_row_is_found_however_many_payers_have_had_its_like` |
+| [A payroll whose hold was lost](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 600](bug-600-rows-recovered-without-their-hold.md) | `test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again[neither]` |
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_most_others_are_away` |
