@@ -13,8 +13,8 @@ pub use read::read_in_one_pass;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::task::coop::{consume_budget, unconstrained};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::task::coop::{Unconstrained, consume_budget, unconstrained};
 use tollgate_client::Client;
 use tollgate_ledger::WalletId;
 use tollgate_wire::Trial;
@@ -23,7 +23,7 @@ use self::payer::{Payer, Row, Step};
 use crate::{
     answers::Answers,
     api::{Effect, Outcome, Problem, Text},
-    submission::{Collected, Submission},
+    submission::{Collected, News, Submission},
 };
 
 /// The whole batch has one deadline. A row is not sent with less than this much of it left.
@@ -33,14 +33,27 @@ const ROWS_PER_READING: usize = 64;
 
 type Answer = Result<Outcome, Problem>;
 
-/// The answer to a row that others wait for.
-struct Awaited {
+/// News of a row that others wait for.
+struct Awaited<'a> {
     index: usize,
     /// The payers of later rows that it pays.
     funded: Vec<WalletId>,
     /// The row, if it was only on trial.
     tried: Option<Row>,
-    answer: Answer,
+    news: News<'a>,
+}
+
+impl<'a> Awaited<'a> {
+    fn of(
+        index: usize,
+        funded: Vec<WalletId>,
+        tried: Option<Row>,
+        news: impl Future<Output = News<'a>> + Send + 'a,
+    ) -> Unconstrained<BoxFuture<'a, Self>> {
+        // Tokio's budget would have the set poll all of its rows again after every hundred or so. The loops
+        // that use the set yield instead.
+        unconstrained(news.map(move |news| Self { index, funded, tried, news }).boxed())
+    }
 }
 
 /// How far a row has got.
@@ -140,11 +153,14 @@ async fn send(
                 (Err(Problem { id, ..problem.without_effect() }), None)
             }
         };
-        // Tokio's budget would have the set poll all of its rows again after every hundred or so. The loops
-        // that use the set yield instead.
-        Some(unconstrained(Box::pin(async move {
-            Awaited { index, funded, tried, answer: async { sent?.answer(client).await }.await }
-        })))
+        let is_trial = tried.is_some();
+        Some(Awaited::of(index, funded, tried, async move {
+            match sent {
+                Ok(sent) if is_trial => sent.news(client).await,
+                Ok(sent) => News::Answer(sent.answer(client).await),
+                Err(problem) => News::Answer(Err(problem)),
+            }
+        }))
     };
 
     let (mut stages, mut awaited) = (Vec::with_capacity(rows.len()), FuturesUnordered::new());
@@ -191,16 +207,23 @@ async fn send(
                 consume_budget().await;
             }
         }
-        let Some(Awaited { index, funded, tried, answer }) = awaited.next().await else {
+        let Some(Awaited { index, funded, tried, news }) = awaited.next().await else {
             return stages;
         };
         consume_budget().await;
-        let answer = if let Some(row) = tried {
+        let tried = tried.map(|row| {
             let wallet = row.submission.transfer.id.wallet;
             woken.push(wallet);
-            payers.get_mut(&wallet).expect("it held the row").end_trial(row, answer)
-        } else {
-            Some(answer)
+            (row, payers.get_mut(&wallet).expect("it held the row"))
+        });
+        let answer = match (news, tried) {
+            (News::Answer(answer), None) => Some(answer),
+            (News::Answer(answer), Some((row, payer))) => payer.end_trial(row, answer),
+            (News::Decided(answer), tried) => {
+                tried.expect("only a trial has such news").1.end_decided_trial();
+                awaited.push(Awaited::of(index, funded, None, answer.map(News::Answer)));
+                continue;
+            }
         };
         let Some(answer) = answer else { continue };
         for payee in &funded {

@@ -1,6 +1,11 @@
 //! One transfer, from its checks to its acknowledgment.
 
-use futures::future::select_all;
+use std::{future::ready, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, select_all},
+};
 use smallvec::SmallVec;
 use tollgate_client::{self as client, Acknowledgment, Client, ErrorKind};
 use tollgate_ledger::{PartId, ShardId, Tier, Transfer, TransferId};
@@ -10,6 +15,9 @@ use crate::{
     answers::Answers,
     api::{Code, IdempotencyKey, Outcome, Problem, Text, TransferRequest},
 };
+
+/// How long a credit may take before the payer's shard is asked about the debit alone.
+const CREDIT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A transfer that has been checked, and how to send it.
 #[derive(Debug, PartialEq)]
@@ -124,14 +132,44 @@ pub struct Sent {
     answer: Acknowledgment,
 }
 
+/// What is first known of a transfer.
+#[expect(clippy::large_enum_variant, reason = "nearly all news is an answer")]
+pub enum News<'a> {
+    Answer(Result<Outcome, Problem>),
+    /// Its payer's shard has decided it. Its answer is about the credit, and may be late or a 503.
+    Decided(BoxFuture<'a, Result<Outcome, Problem>>),
+}
+
 impl Sent {
     /// Waits for what the caller is told.
     pub async fn answer(self, client: &Client) -> Result<Outcome, Problem> {
-        let error = match self.wait.outcome(client, self.answer).await {
-            Ok(outcome) => return Ok(outcome),
-            Err(error) => error,
-        };
-        Err(Box::pin(Problem::explained(client, self.id, error)).await)
+        self.wait.answer(client, self.id, self.answer).await
+    }
+
+    /// The same, but a payee's shard that is slow or down does not hide what the payer's has decided.
+    pub async fn news(self, client: &Client) -> News<'_> {
+        match self.wait {
+            Wait::Payer(_) => News::Answer(self.answer(client).await),
+            Wait::Escrow(_) => {
+                let debit = self.answer.await;
+                let is_decided = debit.is_ok();
+                let answer = self.wait.answer(client, self.id, ready(debit)).boxed();
+                if is_decided { News::Decided(answer) } else { News::Answer(answer.await) }
+            }
+            Wait::Credit(_) => {
+                let id = self.id.clone();
+                let debit = async {
+                    tokio::time::sleep(CREDIT_PATIENCE).await;
+                    Box::pin(client.lookup(id, None, Tier::Fast)).await
+                };
+                let mut answer = self.answer(client).boxed();
+                tokio::select! {
+                    biased;
+                    answer = &mut answer => News::Answer(answer),
+                    true = debit.map(|it| it.is_ok_and(|it| it.status.satisfies(Tier::Fast))) => News::Decided(answer),
+                }
+            }
+        }
     }
 }
 
@@ -170,10 +208,23 @@ impl Wait {
         }
     }
 
+    async fn answer(
+        self,
+        client: &Client,
+        id: TransferId,
+        sent: impl Future<Output = Result<client::Outcome, client::Error>>,
+    ) -> Result<Outcome, Problem> {
+        let error = match self.outcome(client, sent).await {
+            Ok(outcome) => return Ok(outcome),
+            Err(error) => error,
+        };
+        Err(Box::pin(Problem::explained(client, id, error)).await)
+    }
+
     async fn outcome(
         &self,
         client: &Client,
-        sent: Acknowledgment,
+        sent: impl Future<Output = Result<client::Outcome, client::Error>>,
     ) -> Result<Outcome, client::Error> {
         let outcome = self.while_reachable(client, sent).await?;
         let Self::Escrow(shard) = *self else { return Ok(outcome.into()) };

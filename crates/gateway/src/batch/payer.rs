@@ -88,6 +88,11 @@ impl Payer {
         self.rows.insert(row.index, row);
     }
 
+    /// The row's shard has decided it, so later rows need leave nothing for it, whatever becomes of its credit.
+    pub fn end_decided_trial(&mut self) {
+        self.trials -= 1;
+    }
+
     /// Takes the answer to a trial. Gives it back if it is the row's, and otherwise holds the row again.
     pub fn end_trial(&mut self, mut row: Row, answer: Answer) -> Option<Answer> {
         self.trials -= 1;

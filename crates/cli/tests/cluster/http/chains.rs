@@ -146,6 +146,44 @@ async fn nor_does_a_row_that_is_refused_on_trial_lose_its_money() {
     assert_eq!(words, ["invalid_key", "funds_pending"]);
 }
 
+/// Pays the supplier, whose shard has this fault, and then the rent with all that is left. For Carol that is all of a hold.
+async fn pay_rent_behind_a_row_whose_credit_is_stuck(fault: Value) {
+    let dev = Dev::start(2, 1).await;
+    let (http, supplier, landlord) =
+        (Http::new(&dev), dev.wallet(0, 20).await, dev.wallet(1, 0).await);
+    let (bob, carol) = (dev.wallet(1, 100).await, dev.wallet(1, 100).await);
+    dev.run(&format!("hold authorize --from {carol} --amount 100 --key cart")).await.says(0, "");
+    let mut rows = Vec::new();
+    for payer in [bob, carol] {
+        rows.push(row(&format!("sale-{payer}"), supplier, payer, 10));
+        for mut row in [row("goods", payer, supplier, 60), row("rent", payer, landlord, 40)] {
+            if payer == carol {
+                (row["hold"], row["keep"]) = (json!(format!("{carol}:cart")), json!(true));
+            }
+            rows.push(row);
+        }
+    }
+    http.post("/v1/faults", fault).await.ok();
+    let is_paid = |words: &Vec<String>| words[2] == "completed" && words[5] == "completed";
+    let words = until(async || send_batch(&http, &rows).await, is_paid).await;
+    assert_eq!([&words[1], &words[4]], ["unavailable"; 2]);
+    assert_eq!(dev.finals([bob, carol, landlord]).await, [0, 0, 80]);
+}
+
+/// Bug 596.
+#[tokio::test]
+async fn a_row_in_escrow_for_a_shard_that_is_down_holds_up_no_later_one() {
+    let fault = json!({"action": "lose-majority", "shard": 0});
+    pay_rent_behind_a_row_whose_credit_is_stuck(fault).await;
+}
+
+/// Bug 596.
+#[tokio::test]
+async fn nor_does_one_whose_credit_outlasts_the_batch() {
+    let fault = json!({"action": "slow-disk", "shard": 0, "hold_ms": 600_000});
+    pay_rent_behind_a_row_whose_credit_is_stuck(fault).await;
+}
+
 /// So slow a cluster that a request can arrive while a funding from another shard is under way.
 async fn start_slow() -> Dev {
     Dev::start_with(2, 3, |config| config.settings.simulated_rtt_us = 100_000).await
