@@ -216,7 +216,7 @@ impl Transfers {
         self.admission.link_row(cx.now, row, trial);
         let id = row.id.clone();
         self.submit_checked(cx, commons, submission)
-            .inspect_err(|_| self.admission.break_chain(&id))
+            .inspect_err(|refusal| self.admission.refuse_row(&id, refusal))
     }
 
     #[inline(always)]
@@ -446,7 +446,7 @@ impl Transfers {
             (Some(_), Refusal::FundsPending(_)) => {
                 self.admission.place_row(cx.now, &submission, &mut commons.budgets);
             }
-            (Some(_), _) => self.admission.break_chain(&submission.transfer.id),
+            (Some(_), _) => self.admission.refuse_row(&submission.transfer.id, &refusal),
         }
         cx.answer(submission.sender.caller, Err(refusal));
         self.free(cx, commons, &submission.transfer);

@@ -260,12 +260,11 @@ impl Admission {
     pub fn join(&mut self, now: Instant, submission: Submission, permit: Permit) {
         let wallet = submission.transfer.id.wallet;
         self.waiting.insert(submission.transfer.id.clone());
+        let chain_ends = submission.trial().and_then(|_| self.chain_ends(&submission.transfer));
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.fundings.name(submission.fundings());
         let mut waiter = Waiter::new(now, submission, permit);
-        if waiter.submission.trial().is_some() {
-            waiter.chain_ends = self.chains.get(&waiter.submission.transfer.id).copied();
-        }
+        waiter.chain_ends = chain_ends;
         line.join(waiter);
         self.schedule(wallet, now);
     }

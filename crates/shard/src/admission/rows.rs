@@ -1,13 +1,13 @@
 //! The places of a batch's rows, which wait in their gateway after a [trial](Trial) has failed.
 //!
 //! A row that had a place while an earlier one had none would overtake that one. So each trial names the one before
-//! it, and gets a place only if that one has one too or is decided. It also inherits that one's time, so the places
+//! it, and gets a place only if that one has one too or needs none. It also inherits that one's time, so the places
 //! of a *chain* end together.
 
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{Transfer, TransferId};
-use tollgate_wire::Trial;
+use tollgate_wire::{Refusal, Trial};
 
 use super::{
     Admission,
@@ -41,8 +41,21 @@ impl Admission {
         }
     }
 
+    /// Until when this row's place is kept if its trial fails. One that stands twice in its batch is tried again
+    /// after its chain has gone on, and keeps the place that it has.
+    pub(super) fn chain_ends(&mut self, row: &Transfer) -> Option<Instant> {
+        self.row_place(row).or_else(|| self.chains.get(&row.id).copied())
+    }
+
+    /// A row is refused, and gets no place. Nor do those behind it, unless it can never be paid.
+    pub fn refuse_row(&mut self, id: &TransferId, refusal: &Refusal) {
+        if !matches!(refusal, Refusal::Expired | Refusal::UndatedKey | Refusal::Invalid(_)) {
+            self.break_chain(id);
+        }
+    }
+
     /// No later row gets a place on the strength of this one.
-    pub fn break_chain(&mut self, id: &TransferId) {
+    fn break_chain(&mut self, id: &TransferId) {
         self.chains.remove(id);
     }
 

@@ -223,6 +223,56 @@ async fn no_later_request_passes_a_row_that_waits_for_its_funding() {
     assert!(!words.contains(&"rejected".into()), "{words:?}");
 }
 
+/// Bug 610. The guest pays at once, which shows that the rows have reached their shard. The tip's key has no date.
+#[tokio::test]
+async fn nor_one_behind_a_row_that_can_never_be_paid() {
+    let dev = Dev::start_with(2, 3, |config| {
+        (config.settings.simulated_rtt_us, config.settings.retention_hours) = (100_000, Some(24.0));
+    })
+    .await;
+    let (http, agent) = (Http::new(&dev), dev.wallet(1, 100).await);
+    let buyer = dev.wallet(0, 0).await;
+    let (shop, landlord) = (dev.wallet(1, 50).await, dev.wallet(1, 0).await);
+    let guest = dev.wallet(1, 1).await;
+    let dated = |from, to, amount| row(&new_key().to_string(), from, to, amount);
+    let rows = [
+        dated(agent, buyer, 100),
+        dated(buyer, shop, 100),
+        dated(shop, landlord, 100),
+        row("tip", shop, landlord, 1),
+        dated(shop, landlord, 50),
+        dated(guest, landlord, 1),
+    ];
+    let later = async {
+        until(async || dev.finals([landlord]).await, |&[paid]| paid > 0).await;
+        let mut later = dated(shop, landlord, 50);
+        later["after"] = json!([format!("{buyer}:{}", rows[1]["key"].as_str().unwrap())]);
+        http.post("/v1/transfers", later).await
+    };
+    let (words, _) = tokio::join!(send_batch(&http, &rows), later);
+    assert!(!words.contains(&"rejected".into()), "{words:?}");
+}
+
+/// Bug 611. The fee is paid at once, and the others are tried again.
+#[tokio::test]
+async fn a_row_that_stands_twice_keeps_its_place() {
+    let dev = start_slow().await;
+    let (http, buyer) = (Http::new(&dev), dev.wallet(0, 50).await);
+    let (agent, source) = (dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    let (shop, landlord) = (dev.wallet(1, 51).await, dev.wallet(1, 0).await);
+    let rent = row("rent", shop, landlord, 100);
+    let rows = [
+        row("loan", buyer, agent, 50),
+        row("loan", agent, source, 50),
+        row("sale", source, shop, 50),
+        row("fee", shop, landlord, 1),
+        rent.clone(),
+        rent,
+        row("coffee", shop, landlord, 7),
+    ];
+    assert_eq!(decide(&http, &rows).await[4..], ["completed", "completed", "rejected"]);
+}
+
 /// Bug 577.
 #[tokio::test]
 async fn rows_that_are_given_up_hold_up_no_other_payment() {
