@@ -11,6 +11,9 @@ use tollgate_wire::{Cluster, DiskRoom, Lack, Node, ReplicaStatus, Role, RoomStat
 
 use super::{Step, nodes_on};
 
+/// A server that is full of wallets still lets holds have this part of its budget.
+const BUDGET_PER_HOLDS: u64 = 8;
+
 /// The room on each machine, as a plan goes on.
 #[derive(Clone, Default)]
 pub struct Rooms {
@@ -28,6 +31,8 @@ pub struct Rooms {
 struct Size {
     bytes: u64,
     wallets: u64,
+    /// The part of `wallets` that stands for holds and bounds.
+    holds: u64,
 }
 
 #[derive(Clone, Default)]
@@ -42,7 +47,8 @@ struct Room {
 impl Size {
     fn of(status: &ReplicaStatus) -> Self {
         let bytes = status.room.map_or(0, |it| it.disk.own_bytes);
-        Self { bytes, wallets: status.room.map_or(status.wallets, |it| it.size_in_wallets) }
+        let wallets = status.room.map_or(status.wallets, |it| it.size_in_wallets);
+        Self { bytes, wallets, holds: wallets.saturating_sub(status.wallets) }
     }
 
     /// What it takes of a disk's spare room.
@@ -62,7 +68,9 @@ impl Rooms {
             if size.bytes > 0 && (known.bytes == 0 || size.bytes < known.bytes) {
                 known.bytes = size.bytes;
             }
-            known.wallets = known.wallets.max(size.wallets);
+            if size.wallets > known.wallets {
+                (known.wallets, known.holds) = (size.wallets, size.holds);
+            }
         }
         for machine in &cluster.machines {
             let (name, nodes) = (&machine.name, nodes_on(cluster, &machine.name));
@@ -105,10 +113,17 @@ impl Rooms {
         }
         let most = room.wallets_max.filter(|_| room.replicas > 0)?;
         // A full server is a little over its budget. Its successor may be too, if no shard suffers by that.
-        let mut tenants = self.places.iter().filter(|it| it.1 == to).map(|it| it.0.shard);
-        let is_harmless = tenants.all(|it| self.full_shards.contains(&it));
-        let most = if is_harmless { most + most / RoomStatus::OVERSHOOT } else { most };
-        let wallets = (room.wallets + self.size(node).wallets).saturating_sub(most);
+        let tenants = self.places.iter().filter(|it| it.1 == to).map(|it| *it.0);
+        let is_full = |node: Node| self.full_shards.contains(&node.shard);
+        let mut excess = 0;
+        if tenants.clone().all(is_full) {
+            excess += most / RoomStatus::OVERSHOOT;
+            if is_full(node) {
+                let holds: u64 = tenants.chain([node]).map(|it| self.size(it).holds).sum();
+                excess += holds.min(most / BUDGET_PER_HOLDS);
+            }
+        }
+        let wallets = (room.wallets + self.size(node).wallets).saturating_sub(most + excess);
         (wallets > 0).then_some(Lack::Memory { wallets })
     }
 
@@ -124,6 +139,20 @@ impl Rooms {
             room.spare_bytes -= cost;
             (room.wallets, room.replicas) = (room.wallets + size.wallets, room.replicas + 1);
         }
+    }
+
+    /// Whether `steps` have room without any that one of them frees. Those of different shards run at the same
+    /// time, and a disk's room comes back only later.
+    pub(super) fn fit_in_any_order(&self, steps: &[Step]) -> bool {
+        let mut rooms = self.clone();
+        steps.iter().all(|Step { node, to }| {
+            let fits = rooms.lack(*node, to).is_none();
+            let from = rooms.places.get(node).filter(|it| *it != to);
+            let kept = from.and_then(|it| Some((it.clone(), rooms.machines.get(it)?.clone())));
+            rooms.take(*node, to);
+            rooms.machines.extend(kept);
+            fits
+        })
     }
 
     /// Refuses `steps` if one of them takes a seat where it has no room, and says what each such machine lacks.
@@ -158,11 +187,33 @@ impl Rooms {
 mod tests {
     use super::*;
 
-    /// Each shard has 3,200 bytes and 60 wallets. Its seats are on the machines that its word spells.
+    const SHARD: Size = Size { bytes: 3_200, wallets: 60, holds: 0 };
+
+    impl Rooms {
+        /// Those that have `told` all have this room, and the shards are of one size.
+        pub(in crate::placement) fn alike(
+            cluster: &Cluster,
+            told: &[tollgate_wire::Machine],
+            spare_bytes: i128,
+            wallets_max: Option<u64>,
+        ) -> Self {
+            let mut rooms = Self::new(cluster, &[], &[]);
+            rooms.shards.extend((0..cluster.shard_count()).map(|shard| (shard, SHARD)));
+            for machine in told {
+                let replicas = nodes_on(cluster, &machine.name).len();
+                let wallets = SHARD.wallets * replicas as u64;
+                let room = Room { spare_bytes, wallets, wallets_max, replicas };
+                rooms.machines.insert(machine.name.clone(), room);
+            }
+            rooms
+        }
+    }
+
+    /// Each shard's seats are on the machines that its word spells.
     fn rooms(shards: &[&str], spare_bytes: i128, wallets_max: u64) -> Rooms {
         let mut rooms = Rooms::default();
         for (shard, machines) in (0..).zip(shards) {
-            rooms.shards.insert(shard, Size { bytes: 3_200, wallets: 60 });
+            rooms.shards.insert(shard, SHARD);
             for (seat, name) in (0..).zip(machines.chars().map(String::from)) {
                 rooms.places.insert(Node { shard, seat }, name.clone());
                 let empty = Room { spare_bytes, wallets_max: Some(wallets_max), ..Room::default() };
@@ -205,5 +256,25 @@ mod tests {
         assert!(refusal(begun.clone(), &[(1, "c")]).contains("--memory"));
         begun.full_shards.extend([0, 1]);
         assert_eq!(refusal(begun, &[(1, "c")]), "");
+    }
+
+    #[test]
+    fn a_full_servers_successor_may_have_an_eighth_more_in_holds_only() {
+        let refusal = |holds, wallets_max| {
+            let mut begun = rooms(&["cb", "ab"], 9_000, wallets_max);
+            begun.full_shards.extend([0, 1]);
+            begun.shards.values_mut().for_each(|size| size.holds = holds);
+            refusal(begun, &[(1, "c")])
+        };
+        assert_eq!(refusal(6, 108), "");
+        assert!(refusal(0, 108).contains("--memory") && refusal(30, 100).contains("--memory"));
+    }
+
+    #[test]
+    fn room_that_another_move_frees_is_not_there_in_every_order() {
+        let step = |shard, to: &str| Step { node: Node { shard, seat: 0 }, to: to.into() };
+        let full = rooms(&["ab", "ab", "cd", "cd"], 0, 120);
+        assert!(full.fit_in_any_order(&[step(2, "new"), step(3, "new")]));
+        assert!(!full.fit_in_any_order(&[step(2, "new"), step(0, "c")]));
     }
 }
