@@ -66,6 +66,7 @@ in the repository.
 | [end-of-version-17](end-of-version-17.md) | Old books are lifted to version 18 by their first leader, so only the books keep the old rules |
 | [version-18](version-18.md) | What version 18 changed |
 | [version-19](version-19.md) | What version 19 changed |
+| [version-20](version-20.md) | Leaving version 18, how the fixes were checked, and the leads that are left |
 | [rolling-upgrades](rolling-upgrades.md) | The books hold one version, which every seat accepts before any shard uses it. A made-up successor tests that |
 | [stored-formats](stored-formats.md) | Stored forms have types of their own, old snapshots are converted as they are read, and what cannot be decoded is kept |
 | [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |
@@ -771,6 +772,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [593](bugs/bug-593-delayed-amendment-undid-a-later-one.md) | A delayed `--amend` paid a row that a later amendment had removed |
 | [594](bugs/bug-594-given-up-run-blocked-another.md) | A run that was given up blocked another owner's payroll |
 | [595](bugs/bug-595-amended-run-overloaded.md) | A large run got only 429s after several amendments |
+| [596](bugs/bug-596-row-in-escrow-held-up-a-later-one.md) | A row in escrow held up a later one that had its money |
 | [597](bugs/bug-597-busy-wallet-at-a-long-round-trip.md) | With slow peers, a busy wallet still could not be swept |
 | [598](bugs/bug-598-reverted-payments-revealed-a-balance.md) | Reverted payments revealed a capped wallet's balance |
 | [599](bugs/bug-599-hung-store-delayed-forced-payments.md) | A hung store delayed a rich wallet's forced payments |
@@ -778,3 +780,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [601](bugs/bug-601-recovery-lends-an-ended-overdraft.md) | `recover` left a wallet in debt, and did not say so |
 | [602](bugs/bug-602-last-run-drops-whole-outcomes.md) | The last run left out whole outcomes behind an endless debit |
 | [603](bugs/bug-603-finalize-with-an-old-cluster-file.md) | `upgrade finalize` failed with a cluster file from before a doubling |
+| [605](bugs/bug-605-expand-refused-on-full-machines.md) | `expand` was refused when the old machines were nearly full |
+| [610](bugs/bug-610-refused-row-broke-the-chain-of-places.md) | The rows behind a refused one had no places |
+| [611](bugs/bug-611-row-that-stood-twice-lost-its-place.md) | A row that stood twice in its batch lost its place |
