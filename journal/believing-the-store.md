@@ -25,7 +25,7 @@ The plan was a new op at version 20, in which `Forget` carries the last proven e
 - The horizon already has `limit_to_keep`, for backups. The leader holds it at the proven event, at any version.
 - An `Extend` with no events replaces the catalogue. So a volume is replaced where it is, the shelf never goes back, and a stale step cannot match again. A rewind would also have written every later volume again.
 
-A volume is copied under its own name if an earlier store has it. That is cheaper than sorting it again, and DuckDB counts it once although both halves of a doubling list it.
+A volume is copied under its own name if an earlier store has it. That is cheaper than sorting it again. One that is written again has a new name, so DuckDB must tell rows apart, and not volumes ([bug 606](bugs/bug-606-mended-history-counted-twice.md)).
 
 The hard case is a volume that is partly forgotten and cannot be read, which is the usual one when a store is lost. Its node stays for the forgotten part, in case the store comes back, and a new volume gets the rest. Both then have some of the same events. So the two nodes' bounds divide the topics by date, which also keeps a server of `fc1cbfc0` from counting a refund twice, and `files.csv` lists no files for the new one. Such a server can still find a wallet's markers twice there, but only if the lost store comes back during the upgrade.
 

@@ -222,6 +222,24 @@ def test_the_guide_counts_a_volume_once_although_a_retired_shard_names_its_old_p
     assert run_the_guides_queries(new, "a")[0] == [(1, 0, 5, 5)]
 
 
+@pytest.mark.parametrize("mended", [[0], [0, 1]])
+def test_the_guide_counts_rows_once_although_halves_have_written_them_again(tmp_path, mended):
+    """Bug 606."""
+    columns = "wallet, change, balance, event, time, step, id, asset, reference"
+    rows = "(2, 5, 5, 1, 0, '', '', '', ''), (3, 5, 5, 1, 0, '', '', '', ''), "
+    rows += "(3, 5, 10, 2, 0, '', '', '', '')"
+    table = duckdb.sql(f"FROM (VALUES {rows}) t({columns})")
+    old = tmp_path / "a.k/shard-0-of-1/history/000000000000-a"
+    new = [tmp_path / f"a.k/shard-{it}-of-2/history/000000000000-{it}" for it in range(2)]
+    volumes = [(old, old, "true")]
+    volumes += [(new[it], new[it] if it in mended else old, f"wallet % 2 = {it}") for it in (0, 1)]
+    for own, listed, wallets in volumes:
+        own.mkdir(parents=True)
+        table.filter(wallets).write_parquet(f"{own}/entries-000000.parquet")
+        (own.parent / "files.csv").write_text(f"folder,files\n{listed}/,1\n")
+    assert run_the_guides_queries(tmp_path, "a")[0] == [(2, 0, 5, 5), (3, 0, 10, 10)]
+
+
 def test_answers_stay_the_same_through_forgetting_a_doubling_and_a_restore(tmp_path):
     store, restored = tmp_path / "store", tmp_path / "restored"
     with dev_cluster(*SHAPE, f"--store=file://{store}") as dev:

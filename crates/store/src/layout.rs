@@ -22,6 +22,8 @@ use crate::{
 };
 
 const LOGS_PER_FOLDER: u64 = 1_000;
+/// A restore compares so many of the latest writers, in case the shard has had two histories.
+pub const WRITERS_COMPARED: usize = 8;
 /// Stands for the key of a cluster that has none.
 pub const PLAIN: &str = "plain";
 
@@ -367,6 +369,25 @@ mod tests {
             bucket.put(&name.path(), "x".into()).await.unwrap();
             assert_eq!(writer.last(&bucket).await.unwrap(), Some(name));
         }
+    }
+
+    /// Bug 608.
+    #[tokio::test(start_paused = true)]
+    async fn more_doublings_make_a_far_store_no_slower_to_search() {
+        use crate::bucket::fake::{Fake, Weather};
+        let (store, writer) =
+            (Fake::new(0), Writer { number: 0, term: 1, nonce: 1, salvage: None });
+        let (cluster, name) =
+            (Bucket::open(&store.url, crate::Lane::Log).unwrap(), LogName { writer, number: 0 });
+        open_shard(&cluster, (0, 1), &[]).put(&name.path(), "x".into()).await.unwrap();
+        store.state().weather = Weather::Far(600);
+        let time = async |shards, earlier: &[u16]| {
+            let (shard, began) =
+                (open_shard(&cluster, (1, shards), earlier), tokio::time::Instant::now());
+            assert_eq!(writer.last(&shard).await.unwrap(), Some(name));
+            began.elapsed().as_secs()
+        };
+        assert_eq!(time(32, &[1, 2, 4, 8, 16]).await, time(2, &[1]).await);
     }
 
     #[test]

@@ -25,6 +25,8 @@ pub enum Weather {
     Slow(u32),
     /// The same, behind a buffer that takes each upload at once.
     Buffered(u32),
+    /// Each call takes so many milliseconds.
+    Far(u64),
     Hung,
     /// This share of the calls fail.
     Failing(f64),
@@ -38,6 +40,8 @@ pub struct State {
     pub objects: BTreeMap<String, Bytes>,
     pub weather: Weather,
     pub calls: usize,
+    /// The objects that it lists, but refuses to read.
+    pub refused: BTreeSet<String>,
     unlisted: BTreeSet<String>,
     free_at: Instant,
     dice: StdRng,
@@ -56,6 +60,7 @@ impl Fake {
             objects: BTreeMap::new(),
             weather: Weather::Fine,
             calls: 0,
+            refused: BTreeSet::new(),
             unlisted: BTreeSet::new(),
             free_at: Instant::now(),
             dice: StdRng::seed_from_u64(seed),
@@ -96,6 +101,7 @@ impl Fake {
         self.state().calls += 1;
         let weather = self.state().weather;
         match weather {
+            Weather::Far(ms) => sleep(Duration::from_millis(ms)).await,
             Weather::Hung => std::future::pending().await,
             Weather::Failing(share) => ensure!(!self.state().dice.random_bool(share), "it is busy"),
             Weather::Slow(rate) | Weather::Buffered(rate) => {
@@ -153,6 +159,7 @@ impl Backend for Fake {
         range: Option<Range<u64>>,
         call: Call,
     ) -> Result<Option<Bytes>> {
+        ensure!(!self.state().refused.contains(name), "it is archived");
         let Range { start, end } = range.unwrap_or(0..u64::MAX);
         let cut = |it: &Bytes| it.slice(it.len().min(start as usize)..it.len().min(end as usize));
         let bytes = self.state().objects.get(name).map(cut);

@@ -23,7 +23,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use tollgate_wire::StoreTarget;
 
 pub use self::url::Url;
@@ -136,9 +136,15 @@ impl Bucket {
     }
 
     pub async fn has(&self, name: &str) -> Result<bool> {
-        for name in self.full_names(name) {
-            if self.call("read", &name, |call| self.worker.backend().has(&name, call)).await? {
-                return Ok(true);
+        let names = self.full_names(name);
+        // Most objects are in its own folder. The others are asked together, so that a miss takes two round trips.
+        for names in [&names[..1], &names[1..]] {
+            let has = |name| self.call("read", name, |call| self.worker.backend().has(name, call));
+            for answer in join_all(Vec::from_iter(names.iter().map(String::as_str).map(has))).await
+            {
+                if answer? {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
@@ -170,10 +176,10 @@ impl Bucket {
     }
 
     async fn list_from(&self, folder: &str, after: Option<&str>) -> Result<Vec<String>> {
-        let mut names = BTreeSet::new();
-        for folder in self.full_names(folder) {
-            let list = |call| self.worker.backend().list(&folder, after, call);
-            names.extend(self.call("list", &folder, list).await?);
+        let (mut names, folders) = (BTreeSet::new(), self.full_names(folder));
+        let list = |it| self.call("list", it, |call| self.worker.backend().list(it, after, call));
+        for listed in join_all(Vec::from_iter(folders.iter().map(String::as_str).map(list))).await {
+            names.extend(listed?);
         }
         Ok(Vec::from_iter(names))
     }

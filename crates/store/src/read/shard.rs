@@ -5,12 +5,10 @@ use anyhow::{Context, Result, bail};
 use crate::{
     Key,
     bucket::Bucket,
-    layout::{LogHeader, LogName, Writer},
+    layout::{LogHeader, LogName, WRITERS_COMPARED, Writer},
     object::{Object, Unsound, unless_unsound},
 };
 
-/// So many of the latest writers are compared, in case the shard has had two histories.
-const WRITERS_COMPARED: usize = 8;
 /// A search steps over this many unsound objects in a row, in case it does not need them.
 const UNSOUND_MAX: u64 = 8;
 
@@ -55,9 +53,15 @@ impl Shard {
         let ours = end.name.writer;
         for other in recent.into_iter().filter(|it| (it.term, it.nonce) != (ours.term, ours.nonce))
         {
-            let Some(theirs) = unless_unsound(self.end_of(other, 0).await)?.flatten() else {
-                continue;
-            };
+            let theirs = unless_unsound(self.end_of(other, 0).await).with_context(|| {
+                format!(
+                    "cannot tell whether {} has two histories; to follow its latest leader without \
+                     reading the others' logs, pass --branch {}",
+                    self.name(),
+                    ours.name()
+                )
+            })?;
+            let Some(theirs) = theirs.flatten() else { continue };
             if other.number > ours.number
                 || other.term == ours.term
                 || theirs.header.last.index >= end.header.led_index

@@ -4,7 +4,8 @@
 //! It has three parts, whose costs do not grow with the history:
 //!
 //! - [`find`] looks for the end of the log, a base, the log between them and the events, as a restore does.
-//! - [`scrub`] reads those objects in turn, and checks their hashes.
+//! - [`scrub`] reads those objects in turn, and checks their hashes. It also reads the ends of earlier writers' logs,
+//!   which a restore compares. Those may be missing or damaged, but must not fail otherwise.
 //! - [`watch`] sees the next shard's log grow. If all leaders do, they all ship to one store.
 //!
 //! Only "not found" or a wrong hash is a loss, after which the leader ships a new base. Any other error is a doubt.
@@ -26,7 +27,7 @@ use super::{log::Job, now, queue::Shared};
 use crate::{
     Lane,
     bucket::Bucket,
-    layout::{Base, LogName, Segment, Writer},
+    layout::{Base, LogName, Segment, WRITERS_COMPARED, Writer},
     object::{Object, Unsound},
 };
 
@@ -306,6 +307,7 @@ impl Search {
 
 async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
     let (mut rest, mut bytes) = (Vec::<String>::new(), 0);
+    let (mut compared, mut compared_in) = (Vec::new(), None);
     loop {
         let (era, needed) = {
             let findings = &shared.lock().findings;
@@ -314,12 +316,24 @@ async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
         let Some(name) = rest.pop() else {
             sleep(if needed.names.is_empty() || bytes == 0 { 4 * PAUSE } else { INTERVAL }).await;
             // In a fixed order, leaders that change often would never reach the last.
-            let needed = shared.lock().findings.needed.clone();
+            let (era, tip, needed) = {
+                let findings = &shared.lock().findings;
+                (findings.era, findings.tip, findings.needed.clone())
+            };
+            if let Some(tip) = tip.filter(|_| compared_in != Some(era))
+                && let Ok(ends) = last_objects(bucket, WRITERS_COMPARED).await
+            {
+                let others = ends.into_iter().filter(|it| it.writer != tip.name.writer);
+                (compared, compared_in) = (others.map(LogName::path).collect(), Some(era));
+            }
             (rest, bytes) = (needed.all(), 0);
+            rest.extend(compared.iter().filter(|it| !needed.contains(it)).cloned());
             rest.shuffle(&mut rand::rng());
             continue;
         };
-        if !needed.contains(&name) {
+        let is_needed = needed.contains(&name);
+        let is_compared = compared_in == Some(era) && compared.contains(&name);
+        if !is_needed && !is_compared {
             shared.lock().findings.unread = None;
             continue;
         }
@@ -327,6 +341,10 @@ async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
         let is_read = result.is_ok();
         bytes += result.as_ref().map_or(0, |it| it.bytes().max(SCRUBBED_BYTES_MIN));
         match (&mut shared.lock().findings, result) {
+            (findings, Err(error)) if !is_needed && error.is::<Unsound>() => {
+                findings.unread = None;
+                compared.retain(|it| *it != name);
+            }
             (findings, Err(error)) if findings.era == era && error.is::<Unsound>() => {
                 findings.damaged.extend(segment_of(&name));
                 findings.note_error(job.home.shard, &error);

@@ -209,6 +209,7 @@ async fn a_store_is_current_only_if_it_can_be_restored_and_always_gets_there() {
     a_loss_in_a_long_log_is_noticed_before_a_scrub_gets_there().await;
     two_stores_at_one_url_are_not_current().await;
     a_deposed_leader_that_writes_late_makes_no_second_history().await;
+    a_store_that_refuses_an_earlier_leaders_log_is_not_current().await;
 }
 
 /// Bugs 543 and 545.
@@ -297,4 +298,35 @@ async fn a_deposed_leader_that_writes_late_makes_no_second_history() {
     home.put(&name, crate::object::seal(&home, &name, &header, Vec::new(), None)).await.unwrap();
     cluster.live(15).await;
     cluster.await_current("after its late write").await;
+}
+
+/// Bug 607. A restore reads the end of that log, in case it is a second history.
+async fn a_store_that_refuses_an_earlier_leaders_log_is_not_current() {
+    let mut cluster = Cluster::new(0, None);
+    cluster.await_current("at first").await;
+    cluster.shards[0].elect(cluster.store.target(), cluster.at_ms);
+    cluster.live(200).await;
+    let mut old = Vec::from_iter(cluster.store.state().objects.keys().cloned());
+    old.retain(|it| it.contains("shard-0-of-2/log/000001-"));
+    cluster.store.state().refused.extend(old.clone());
+    cluster.live(60).await;
+    let status = cluster.shards[0].status();
+    assert!(!cluster.is_current(), "{status:?}");
+    assert!(status.unverified.unwrap().contains("log/000001-"));
+
+    let url = cluster.store.url.clone();
+    let find = move |branches| {
+        let source = Source::open(&url, Choice { branches, ..Choice::default() })?;
+        source.moment(None).map(drop)
+    };
+    let restore = move || {
+        let error = format!("{:#}", find(Vec::new()).unwrap_err());
+        let branch = error.split("--branch ").nth(1).expect(&error).split([' ', ':']).next();
+        find(Vec::from_iter(branch.map(String::from))).unwrap();
+    };
+    std::thread::spawn(restore).join().unwrap();
+
+    cluster.store.state().refused.clear();
+    cluster.store.state().objects.retain(|name, _| !old.contains(name));
+    cluster.await_current("once that log is deleted").await;
 }
