@@ -781,5 +781,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [602](bugs/bug-602-last-run-drops-whole-outcomes.md) | The last run left out whole outcomes behind an endless debit |
 | [603](bugs/bug-603-finalize-with-an-old-cluster-file.md) | `upgrade finalize` failed with a cluster file from before a doubling |
 | [605](bugs/bug-605-expand-refused-on-full-machines.md) | `expand` was refused when the old machines were nearly full |
+| [606](bugs/bug-606-mended-history-counted-twice.md) | The guide's trial balance counted mended history twice |
+| [607](bugs/bug-607-current-but-an-old-log-stopped-a-restore.md) | A store was `current` although an old log object stopped a restore |
+| [608](bugs/bug-608-far-store-unverified-after-doublings.md) | A slow store flapped to `unverified` after doublings |
 | [610](bugs/bug-610-refused-row-broke-the-chain-of-places.md) | The rows behind a refused one had no places |
 | [611](bugs/bug-611-row-that-stood-twice-lost-its-place.md) | A row that stood twice in its batch lost its place |
