@@ -32,6 +32,6 @@ One run each, in debug builds on four cores of a busy machine, with four shards 
 | 8 callers, 3 batches of 200 each, wallets of 24 | 1.3 s, none rejected | 2.8 s, 42 sendings, 5 rejected |
 | 4 callers, 2 batches of 1,000 each, wallets of 20 | 2.8 s, 8 rejected | 10.5 s, 35 sendings, 493 rejected, and 350 undecided after 8 sendings of a batch |
 
-**What remains.** Places are in the leader's memory, as all places are. A gateway of `fc1cbfc0` does not withdraw them, so rows that it gives up hold theirs for the 5 s.
+**What remains.** Places are in the leader's memory, as all places are. A gateway of `fc1cbfc0` does not withdraw them, so its rows [get none](bug-613-old-gateways-batch-blocked-its-payer.md).
 
 **Not a bug.** Two testers saw an earlier sweep or overdraft take a later row's funding, so that its payer's later row was rejected. That money was counted, and an *earlier* payment of the wallet spent it, as it would with separate requests. P8 forbids that only to later ones. The manual now says so.

@@ -143,7 +143,12 @@ async fn send(
                 return None;
             }
             Step::Send => (Ok(row.submission.send(&hasty)), None),
-            Step::Try(trial) => (Ok(trial.send(&hasty)), Some(row)),
+            Step::Try(trial) => {
+                if Trial::of(&trial.transfer.id, &trial.after) == Some(Trial::First) {
+                    trial.on_trial(Trial::Opening).send(&hasty);
+                }
+                (Ok(trial.send(&hasty)), Some(row))
+            }
             Step::Refuse(problem) => {
                 if row.was_tried {
                     // If this is lost, the place ends by itself.

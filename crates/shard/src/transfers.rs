@@ -214,6 +214,9 @@ impl Transfers {
             return Err(Refusal::FundsPending(None));
         }
         self.admission.link_row(cx.now, row, trial);
+        if trial == Trial::Opening {
+            return Err(Refusal::FundsPending(None));
+        }
         let id = row.id.clone();
         self.submit_checked(cx, commons, submission)
             .inspect_err(|refusal| self.admission.refuse_row(&id, refusal))
@@ -304,7 +307,7 @@ impl Transfers {
         let must_fail = submission.trial().is_some_and(|trial| match trial {
             Trial::First | Trial::Leaving(..) => false,
             Trial::Behind(earlier) => self.is_undecided(cx, earlier),
-            Trial::Place(_) | Trial::Withdrawal => true,
+            Trial::Opening | Trial::Place(_) | Trial::Withdrawal => true,
         });
         if must_fail {
             return Vetted::Refuse(Refusal::FundsPending(None));

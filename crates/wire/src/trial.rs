@@ -12,6 +12,7 @@ use crate::AFTER_MAX;
 /// The keys that stand for terms in `after`.
 const PLACE: &str = "place";
 const FIRST_PLACE: &str = "first-place";
+const OPENING: &str = "opening";
 const WITHDRAWAL: &str = "withdrawal";
 
 /// The terms of a trial. A transfer that is short is refused at once with `FundsPending`, and a place in
@@ -22,6 +23,9 @@ const WITHDRAWAL: &str = "withdrawal";
 /// One of `fc1cbfc0` knows only `First` and `Behind`, and keeps no places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trial<'a> {
+    /// It is about to be sent as `First`, by a gateway that withdraws the rows which it gives up. One of `fc1cbfc0`
+    /// does not, so without this neither that row nor those behind it get places.
+    Opening,
     /// No earlier row of its payer is on trial.
     First,
     /// Such rows may need so much, whether or not they have arrived. It is refused too unless it can be paid at
@@ -42,7 +46,7 @@ impl<'a> Trial<'a> {
         match self {
             Self::Leaving(_, previous) | Self::Behind(previous) => Some(previous),
             Self::Place(previous) => previous,
-            Self::First | Self::Withdrawal => None,
+            Self::Opening | Self::First | Self::Withdrawal => None,
         }
     }
 
@@ -53,6 +57,7 @@ impl<'a> Trial<'a> {
             Self::Leaving(amount, _) => Some(amount.to_string()),
             Self::Place(Some(_)) => Some(PLACE.into()),
             Self::Place(None) => Some(FIRST_PLACE.into()),
+            Self::Opening => Some(OPENING.into()),
             Self::Withdrawal => Some(WITHDRAWAL.into()),
         };
         let word = word.map(|it| TransferId { key: it.parse().expect("it is a key"), ..*id });
@@ -77,6 +82,7 @@ impl<'a> Trial<'a> {
             [previous, word] => match word.key.to_string().as_str() {
                 PLACE => Some(Self::Place(Some(previous))),
                 FIRST_PLACE => Some(Self::Place(None)),
+                OPENING => Some(Self::Opening),
                 WITHDRAWAL => Some(Self::Withdrawal),
                 amount => amount.parse().ok().map(|it| Self::Leaving(Amount(it), previous)),
             },

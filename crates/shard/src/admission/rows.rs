@@ -28,6 +28,7 @@ impl Admission {
     pub fn link_row(&mut self, now: Instant, row: &Transfer, trial: Trial) {
         let inherited = match trial.previous() {
             Some(previous) => self.chains.remove(previous),
+            None if trial == Trial::First => self.chains.remove(&row.id),
             None => {
                 // Its time is what tells a chain from others.
                 self.last_chain =

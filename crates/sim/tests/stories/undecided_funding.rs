@@ -139,6 +139,12 @@ stories! {
         wait 5000ms
         pay bob carol 50 safe as 2                => completed
     "
+    a_row_gets_no_place_if_its_gateway_would_never_withdraw_it: "
+        fund bob 50; fund carol 1
+        pay bob carol 100 safe trial unopened     => refused, FundsPending
+        pay bob carol 10 safe trial after bob:1   => refused, FundsPending
+        pay bob carol 50 safe                     => completed
+    "
     a_row_gets_no_place_if_an_earlier_one_has_not_arrived: "
         fund bob 50; fund carol 1
         pay bob carol 10 safe as tea trial leaving 50 after bob:rent => refused, FundsPending
