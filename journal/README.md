@@ -786,4 +786,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [608](bugs/bug-608-far-store-unverified-after-doublings.md) | A slow store flapped to `unverified` after doublings |
 | [610](bugs/bug-610-refused-row-broke-the-chain-of-places.md) | The rows behind a refused one had no places |
 | [611](bugs/bug-611-row-that-stood-twice-lost-its-place.md) | A row that stood twice in its batch lost its place |
+| [612](bugs/bug-612-batches-put-each-other-off.md) | Two batches put each other off at every resend |
 | [613](bugs/bug-613-old-gateways-batch-blocked-its-payer.md) | An old gateway's batch blocked its payer throughout an outage |
