@@ -12,4 +12,4 @@ The first trial itself could not carry the mark, because a leader of `fc1cbfc0` 
 
 **Test.** `a_row_gets_no_place_if_its_gateway_would_never_withdraw_it`, in the stories of `undecided_funding.rs`.
 
-**Cost.** One more request for each round of a payer's trials. Nobody waits for its answer, and it writes nothing. Batches that go through a gateway of `fc1cbfc0` have bug 577 until that gateway is upgraded.
+**Cost.** One more request for each round of a payer's trials. Nobody waits for its answer, and it writes nothing. A batch that passes money along 10,000 wallets took 0.18 and 0.21 s before, and 0.20 and 0.24 s after. Among 20 wallets nothing showed. Those are medians of seven batches, in debug builds on a busy machine. Batches that go through a gateway of `fc1cbfc0` have bug 577 until that gateway is upgraded.
