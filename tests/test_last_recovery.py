@@ -1,6 +1,7 @@
 """`recover` on real processes: its last run, and what it must not be misled by."""
 
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -251,6 +252,39 @@ def test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again(tmp_path, nam
             assert http.post("/v1/runs", json=again).status_code == 409, "it is paid again"
         post(new, "runs", **again, amend=1)
         assert finals(new.client(), 1, 2, 4) == [70, 30, 100]
+
+
+@pytest.mark.parametrize("name", ["jan", "j" * 64], ids=["plain keys", "hashed keys"])
+@pytest.mark.parametrize("amount", [30, 20], ids=["a like row", "another row"])
+def test_a_recovered_retry_counts_for_one_row(tmp_path, name, amount):
+    """Bug 615. The owner's shard has lost the run, whose row was paid under its second key."""
+    first, row = {"from": 1, "to": 4, "amount": 10}, {"from": 1, "to": 2, "amount": 30}
+
+    def send(fleet, *rows):
+        with fleet.connect() as http:
+            revision = http.get(f"/v1/runs/{name}?owner=3").json().get("revision")
+        amendment = {"amend": revision} if revision else {}
+        return post(fleet, "runs", name=name, owner=3, rows=[first, *rows], **amendment)
+
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-4")
+        post(lost, "issues", key="funds", to=1, amount=100)
+        lost.run("backup", "backup")
+        send(lost)
+        send(lost, row | {"amount": 500})
+        assert send(lost, row)["rows"][1]["id"].endswith(".try2")
+        lost.run("export", "lost")
+    keep_events(tmp_path, lambda it: it["shard"] != 0)
+
+    with restored(tmp_path) as new:
+        holds = re.findall(r"from hold (\S+)", new.refusal(3, "recover", "part.jsonl"))
+        new.run("recover", "part.jsonl", "--past-gaps", *(f"--trust-hold={it}" for it in holds))
+        new.run("set", "--reset", "recovering")
+        for _ in range(2):
+            run = send(new, row, row | {"amount": amount})
+            assert len({it["id"] for it in run["rows"]}) == 3
+            assert finals(new.client(), 1, 2) == [60 - amount, 30 + amount]
 
 
 def test_the_last_run_refuses_all_of_a_group_that_lacks_a_member(tmp_path):

@@ -13,6 +13,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A payroll whose hold was lost](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 600](bug-600-rows-recovered-without-their-hold.md) | `test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again[neither]` |
 | [A lost hold's key goes to another owner](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 614](bug-614-lost-holds-key-goes-to-another-owner.md) | `test_a_payroll_is_not_paid_again_after_a_namesake_has_taken_its_lost_holds_key` |
 | [The last run keeps a reused key's lost payment](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 617](bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | `test_a_reused_key_keeps_the_payers_payment_although_that_has_no_end` |
+| [A mistyped owner, and other keys](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 616](bug-616-mistyped-owner-and-other-keys.md) | `a_mistyped_owner_does_not_pay_rows_that_had_keys_of_their_own` |
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_most_others_are_away` |

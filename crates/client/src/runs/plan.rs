@@ -83,8 +83,18 @@ impl Line {
     }
 
     /// Goes through its attempts, up to one that has paid or is unused.
-    async fn survey(&mut self, requests: Requests<'_>, paid: &Paid) -> Result<(), Error> {
+    ///
+    /// It passes a later attempt whose ID `is_first` of another row, as it is if a recovery has added that row.
+    async fn survey(
+        &mut self,
+        requests: Requests<'_>,
+        paid: &Paid,
+        is_first: impl Fn(&TransferId) -> bool,
+    ) -> Result<(), Error> {
         loop {
+            while self.row.attempt > 1 && is_first(&self.row.payment.id) {
+                self.go_to(self.row.attempt + 1);
+            }
             let id = &self.row.payment.id;
             if let Some(paid) = paid.get(id).filter(|it| it.payment == self.row.payment) {
                 self.state = paid.state.clone();
@@ -143,11 +153,14 @@ pub struct Surveyor<'a> {
 }
 
 impl Surveyor<'_> {
-    async fn survey(self, mut lines: Vec<&mut Line>) -> Result<(), Error> {
+    async fn survey(self, recorded: &Recorded<'_>, mut lines: Vec<&mut Line>) -> Result<(), Error> {
         let Self { requests, id, paid, passes_taken } = self;
+        let is_first = |id: &TransferId| recorded.rows.contains_key(id);
         while !lines.is_empty() {
             let all = Vec::from_iter(lines.iter_mut().map(|it| &mut **it));
-            requests.each(("checking", ROWS_AT_ONCE), all, |it| it.survey(requests, paid)).await?;
+            requests
+                .each(("checking", ROWS_AT_ONCE), all, |it| it.survey(requests, paid, is_first))
+                .await?;
             let holds = HashSet::<_>::from_iter(lines.iter().filter_map(|it| it.hold.clone()));
             let look_up =
                 |id: TransferId| async move { unless_hidden(requests.look_up(&id).await) };
@@ -172,7 +185,7 @@ impl Surveyor<'_> {
     pub async fn survey_recorded(self, recorded: &Recorded<'_>) -> Result<Vec<Line>, Error> {
         let mut lines =
             Vec::from_iter(recorded.rows.values().map(|row| Line::new(row.clone(), false)));
-        self.survey(lines.iter_mut().collect()).await?;
+        self.survey(recorded, lines.iter_mut().collect()).await?;
         Ok(lines)
     }
 }
@@ -195,7 +208,7 @@ impl Plan {
                 line.go_to(former.attempt + u32::from(open.contains(&former.payment.id)));
             }
         }
-        surveyor.survey(plan.lines.iter_mut().filter(|it| it.is_new).collect()).await?;
+        surveyor.survey(recorded, plan.lines.iter_mut().filter(|it| it.is_new).collect()).await?;
         Ok(plan)
     }
 
@@ -209,14 +222,19 @@ impl Plan {
         let places = Vec::from_iter(places);
         let part =
             Run::new(run.id.clone(), places.iter().map(|&it| run.rows[it].clone()).collect());
-        let lines =
-            places.into_iter().zip(Self::matching(&part, Vec::new(), |_| &namesake.stem).lines);
-        let survey = |(place, mut line): (usize, Line)| async move {
-            line.survey(requests, &Paid::new()).await?;
-            Ok(line.state.is_debited().then_some(place))
+        let lines = Self::matching(&part, Vec::new(), |_| &namesake.stem).lines;
+        let survey = |mut line: Line| async move {
+            line.survey(requests, &Paid::new(), |_| false).await?;
+            Ok(match &line.state {
+                RowState::KeyUsed(other) => Some(gist(other)),
+                state => state.is_debited().then(|| gist(&line.row.payment)),
+            })
         };
         let found = requests.each(("checking", ROWS_AT_ONCE), lines, survey).await?;
-        Ok(found.into_iter().flatten().collect())
+        // An amendment may have numbered a payee's rows in another order.
+        let paid = HashSet::<_>::from_iter(found.into_iter().flatten());
+        let is_paid = |&it: &usize| paid.contains(&gist(&run.rows[it].under(run.id.name.clone())));
+        Ok(places.into_iter().filter(is_paid).collect())
     }
 
     /// Pairs each wanted row with a `recorded` one if it can, and gives the others their first keys.

@@ -130,6 +130,25 @@ async fn every_firm_of_a_bureau_is_kept_from_paying_again_under_a_mistyped_owner
 }
 
 #[tokio::test]
+async fn a_mistyped_owner_does_not_pay_rows_that_an_amendment_has_numbered() {
+    let (bureau, text) = (Bureau::new().await, "to,amount\n900001,300\n900001,100\n");
+    bureau.pay("to,amount\n900001,300\n", "--owner 1").await.says(0, "paid now: 1 row");
+    bureau.pay(text, "--owner 1 --amend").await.says(0, "paid now: 1 row");
+    bureau.pay(text, "--owner 77").await.says(3, "run jan of wallet 1");
+    assert_eq!(finals(&bureau.0, 1).await, [400]);
+}
+
+/// Bug 616.
+#[tokio::test]
+#[should_panic(expected = "it is paid under both owners")]
+async fn a_mistyped_owner_does_not_pay_rows_that_had_keys_of_their_own() {
+    let bureau = Bureau::new().await;
+    bureau.pay("to,amount,key\n900001,300,salary\n", "--owner 1").await.says(0, "paid now: 1 row");
+    bureau.pay("to,amount\n900001,300\n", "--owner 77").await;
+    assert_eq!(finals(&bureau.0, 1).await, [300], "it is paid under both owners");
+}
+
+#[tokio::test]
 async fn a_recorded_run_that_has_paid_nobody_still_notices_its_namesake() {
     let (bureau, text) = (Bureau::new().await, "to,amount\n900001,10\n900004,10\n");
     assert!(!bureau.amend((0, 0), &[900_001, 900_004]).await);
