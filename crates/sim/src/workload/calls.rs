@@ -192,8 +192,38 @@ impl Workload {
         if !after.is_empty() {
             self.agenda.add(world.now + 3 * SECOND, Chore::ResendFundings(call, after.clone()));
         }
+        if let Some(hold) = transfer.captured_hold() {
+            self.agenda.add(world.now + 3 * SECOND, Chore::ResendAbandonedHold(call, hold));
+        }
         let request = Request::Submit { transfer, tier, handling, after };
         self.ask(world, shard, request, Purpose::Submit);
+    }
+
+    /// A capture waits for a hold that was refused, so whoever gave that up without a decision must send it again.
+    pub(super) fn resend_abandoned_hold(
+        &mut self,
+        world: &mut World,
+        capture: Tag,
+        id: TransferId,
+    ) {
+        if !self.calls.get(&capture).is_some_and(|call| matches!(call.purpose, Purpose::Submit)) {
+            return;
+        }
+        let (mut hold, mut calls) = (None, Vec::new());
+        for record in &self.history {
+            match record {
+                Record::Sent(sent) if sent.transfer.id == id => {
+                    hold.get_or_insert_with(|| sent.transfer.clone());
+                    calls.push(sent.call);
+                }
+                Record::Told(told) if calls.contains(&told.call) => return,
+                _ => {}
+            }
+        }
+        if let Some(hold) = hold.filter(|_| calls.iter().all(|it| !self.calls.contains_key(it))) {
+            self.send(world, hold, Tier::Safe, Vec::new());
+        }
+        self.agenda.add(world.now + 3 * SECOND, Chore::ResendAbandonedHold(capture, id));
     }
 
     pub(super) fn resend_fundings(&mut self, world: &mut World, tag: Tag, named: &[TransferId]) {
