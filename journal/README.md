@@ -788,3 +788,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [611](bugs/bug-611-row-that-stood-twice-lost-its-place.md) | A row that stood twice in its batch lost its place |
 | [612](bugs/bug-612-batches-put-each-other-off.md) | Two batches put each other off at every resend |
 | [613](bugs/bug-613-old-gateways-batch-blocked-its-payer.md) | An old gateway's batch blocked its payer throughout an outage |
+| [614](bugs/bug-614-lost-holds-key-goes-to-another-owner.md) | After a last run, a lost hold's key goes to another owner's payroll (open) |
+| [615](bugs/bug-615-recovered-retry-counted-for-two-rows.md) | A recovered retry counted for two rows |
+| [616](bugs/bug-616-mistyped-owner-and-other-keys.md) | A mistyped owner pays rows again that were paid under other keys (open) |
+| [617](bugs/bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | The last run keeps a reused key's lost payment, and refuses the acknowledged one (open) |

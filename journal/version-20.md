@@ -14,11 +14,16 @@ Each group of fixes went to a new independent tester (a model) for 20 to 30 minu
 An outside recorder and checker judged three runs of 60 s under faults and doublings, in both layouts, one with a store and a retention. None broke a rule. A rolling upgrade from `fc1cbfc0` with a store broke one, which was bug 529 in its second second, before any machine had been upgraded.
 One tester staged 99 random disasters, 25 of them on S3. None lost or changed a whole outcome older than 5 s, or paid an ID twice. None had clock skew.
 
+Seed 402 with `--streams` failed, as a capture waited for ever. Its client had given up a refused hold, and such a capture waits by design, as it did in `fc1cbfc0`. To forget the refusal after a time would let a timer reject a payment. So the simulated client now resends the hold. A second reader (a model) agreed that the test was wrong, and had the resend narrowed to holds that were given up without a decision.
+
+The last fixes, 600 to 608 and 610 to 616, and that of 596, have had no tester of their own.
+
 ## Checks that second readers found weaker
 
 - `a_refused_closing_makes_its_own_wallet_start_over_and_nothing_else` would now pass without `forget_askings_about`, since a conflict is counted. It needs a refusal that is not.
 - The oracle's rule for [withdrawn cover](oracle-and-withdrawn-cover.md) counts pending value as lost once it is uncredited, without seeing it withdrawn. No seed has been seen to fail on that rule.
 - `outside/probes/stores.py` and `backup_escrow.rs` accept slightly more since the recovery stops at its first flaw.
+- The test of contradicting events lost its debit without an end, which is the shape of bug 617.
 - No seed sends a trial that must leave money for earlier rows. Only a story does.
 
 ## Leads that nobody had time for
@@ -29,6 +34,7 @@ One tester staged 99 random disasters, 25 of them on S3. None lost or changed a 
 - By reading, `Jobs::resume` may reorder a payer's rows after a pause that was called off. A cancel leaves its payment's place behind. A group's members ignore `downgrade: false`. Stale offers of another asset count towards a sweep.
 - A batch through a capped wallet once failed with `payee_limit`, although it fits in order. A lost sweep that was resent, and then paid more, once had a ticket that said `superseded`.
 - A run whose `hold_for_ms` is below the round trip kept taking holds for over a minute. Two payrolls under faults left a hold behind. By reading, a run can answer `effect: none` while its hold may still be granted.
+- `1,200 US dollars` passes a dry run without `--total`. By reading, a paused command with a mistyped owner pays again, and a recovery can miss a withdrawn row that had come back and was then paid.
 - A webhook compares only the count of restores, so the cursor of a sibling's descendant could skip events.
 - Payments that a recovery makes from a credit alone are in none of its lists. One `--at` was refused after kills.
 - A recycled segment's time of change was 134 ms after its time of writing, against 20 ms of slack. A power cut just then could get a sound disk doubted.
