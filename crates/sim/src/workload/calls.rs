@@ -192,38 +192,38 @@ impl Workload {
         if !after.is_empty() {
             self.agenda.add(world.now + 3 * SECOND, Chore::ResendFundings(call, after.clone()));
         }
-        if let Some(hold) = transfer.captured_hold() {
-            self.agenda.add(world.now + 3 * SECOND, Chore::ResendAbandonedHold(call, hold));
-        }
         let request = Request::Submit { transfer, tier, handling, after };
         self.ask(world, shard, request, Purpose::Submit);
     }
 
     /// A capture waits for a hold that was refused, so whoever gave that up without a decision must send it again.
-    pub(super) fn resend_abandoned_hold(
-        &mut self,
-        world: &mut World,
-        capture: Tag,
-        id: TransferId,
-    ) {
-        if !self.calls.get(&capture).is_some_and(|call| matches!(call.purpose, Purpose::Submit)) {
+    pub fn resend_abandoned_holds(&mut self, world: &mut World) {
+        let is_stuck = |tag: &Tag| {
+            self.calls.get(tag).is_some_and(|call| {
+                matches!(call.purpose, Purpose::Submit) && call.asked_at + 3 * SECOND <= world.now
+            })
+        };
+        if !self.calls.keys().any(is_stuck) {
             return;
         }
-        let (mut hold, mut calls) = (None, Vec::new());
-        for record in &self.history {
-            match record {
-                Record::Sent(sent) if sent.transfer.id == id => {
-                    hold.get_or_insert_with(|| sent.transfer.clone());
-                    calls.push(sent.call);
-                }
-                Record::Told(told) if calls.contains(&told.call) => return,
-                _ => {}
-            }
-        }
-        if let Some(hold) = hold.filter(|_| calls.iter().all(|it| !self.calls.contains_key(it))) {
+        let sendings = || {
+            self.history
+                .iter()
+                .filter_map(|it| if let Record::Sent(it) = it { Some(it) } else { None })
+        };
+        let is_heard_of = |tag: Tag| {
+            self.calls.contains_key(&tag)
+                || self.history.iter().any(|it| matches!(it, Record::Told(it) if it.call == tag))
+        };
+        let abandoned = |hold: TransferId| {
+            let mut own = sendings().filter(|it| it.transfer.id == hold).peekable();
+            let first = own.peek()?.transfer.clone();
+            (!own.any(|it| is_heard_of(it.call))).then_some(first)
+        };
+        let stuck = sendings().filter(|it| is_stuck(&it.call));
+        if let Some(hold) = stuck.filter_map(|it| it.transfer.captured_hold()).find_map(abandoned) {
             self.send(world, hold, Tier::Safe, Vec::new());
         }
-        self.agenda.add(world.now + 3 * SECOND, Chore::ResendAbandonedHold(capture, id));
     }
 
     pub(super) fn resend_fundings(&mut self, world: &mut World, tag: Tag, named: &[TransferId]) {

@@ -121,8 +121,6 @@ enum Chore {
     FollowUp(Tag),
     /// Resends the fundings that this call names, if it still waits. Their senders may have given up.
     ResendFundings(Tag, Vec<TransferId>),
-    /// Resends the hold that this call captures, if the call still waits and the hold was given up undecided.
-    ResendAbandonedHold(Tag, TransferId),
     WakeStreams,
 }
 
@@ -284,7 +282,6 @@ impl Workload {
     fn attend_to(&mut self, world: &mut World, chore: Chore) {
         match chore {
             Chore::FollowUp(tag) => self.follow_up(world, tag),
-            Chore::ResendAbandonedHold(tag, id) => self.resend_abandoned_hold(world, tag, id),
             Chore::ResendFundings(tag, named) => self.resend_fundings(world, tag, &named),
             Chore::WakeStreams => self.wake_streams(world),
             _ if !self.busy || self.sent.len() >= self.mix.transfers_max => {}
