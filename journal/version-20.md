@@ -15,6 +15,7 @@ An outside recorder and checker judged three runs of 60 s under faults and doubl
 One tester staged 99 random disasters, 25 of them on S3. None lost or changed a whole outcome older than 5 s, or paid an ID twice. None had clock skew.
 
 Seed 402 with `--streams` failed, as a capture waited for ever. Its client had given up a refused hold, and such a capture waits by design, as it did in `fc1cbfc0`. To forget the refusal after a time would let a timer reject a payment. So the simulated client now resends the hold. A second reader (a model) agreed that the test was wrong, and had the resend narrowed to holds that were given up without a decision.
+A first form of that change shifted other seeds, and its seed 1560 failed: beside a bare majority, two new holds got `funds_pending` for 10 s. That looks like the known wait of new holds while clocks differ, which is still open, but it was not traced. The present form changes a seed only once a capture is stuck.
 
 The last fixes, 600 to 608 and 610 to 616, and that of 596, have had no tester of their own.
 
