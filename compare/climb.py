@@ -17,11 +17,12 @@ from pathlib import Path
 
 from bursts import Traffic
 from harness import WARMUP_S, Result, Table, Tollgate, arguments, words
-from usage import Usage
+from usage import TimeSpent, Usage
 
 # Funding millions of wallets is followed by snapshots, which are no part of the load.
 REST_S_PER_MILLION_WALLETS = 3
 REST_BETWEEN_RATES_S = 2
+END_MARGIN_S = 1
 
 
 def traffic_flags(cluster: Tollgate, rate: int) -> list[object]:
@@ -39,7 +40,7 @@ def offer(cluster: Tollgate, rate: int, **others: list[int]) -> Result:
     flags = [*traffic_flags(cluster, rate), *cluster.args.flags]
     opened = cluster.report(*flags, "--setup-only")["opened"]
     time.sleep(max(REST_BETWEEN_RATES_S, opened / 1e6 * REST_S_PER_MILLION_WALLETS))
-    command = [cluster.binary, "bench", "--json", "--skip-setup", "--warmup", WARMUP_S, *flags]
+    command = [cluster.load, "bench", "--json", "--skip-setup", "--warmup", WARMUP_S, *flags]
     # Progress and the report come through one pipe, and the first line marks the start of the load.
     with subprocess.Popen(
         words(command), env=cluster.env, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
@@ -47,14 +48,16 @@ def offer(cluster: Tollgate, rate: int, **others: list[int]) -> Result:
         assert bench.stdout
         said = bench.stdout.readline()
         time.sleep(WARMUP_S)
-        usage = Usage(servers=[cluster.dev.pid], bench=[bench.pid], **others)
-        time.sleep(cluster.args.seconds)
-        costs = usage.for_each_transfer(rate)
+        processes = {"servers": [cluster.dev.pid], "bench": [bench.pid], **others}
+        usage, spent = Usage(**processes), TimeSpent(cluster.dir, **processes)
+        # It ends early, since the threads of the load end with the load.
+        time.sleep(max(cluster.args.seconds - END_MARGIN_S, END_MARGIN_S))
+        costs, where = usage.for_each_transfer(rate), spent.describe()
         said += bench.stdout.read()
     if bench.returncode != 0:
         sys.exit(f"{said}\nfailed: {shlex.join(words(command))}")
     report: Result = json.loads(said.splitlines()[-1])
-    return report | {"costs": costs}
+    return report | {"costs": costs, "time_spent": where}
 
 
 def scored_classes(report: Result) -> dict[str, Result]:
@@ -65,18 +68,26 @@ def scored_classes(report: Result) -> dict[str, Result]:
     return {name: figures for name, figures in classes.items() if figures["count"]}
 
 
+def record(table: Table, row: str, report: Result) -> None:
+    """Prints a run, each class's percentage on time with its p50/p99 in ms, and the time spent."""
+    classes = scored_classes(report)
+    worst = 100 * min(figures["on_time"] for figures in classes.values())
+    figures = {"held": report["held_in_full"], "per_s": round(report["goodput"])}
+    table.add(row, figures | {"worst_class_%": worst} | report["costs"])
+    cells = (
+        f"{name} {100 * it['on_time']:.1f} {it['p50_ms']:.1f}/{it['p99_ms']:.1f}"
+        for name, it in classes.items()
+    )
+    print("   ", ", ".join(cells))
+    print("    cores:", report["time_spent"], flush=True)
+
+
 def climb(args: argparse.Namespace, side: str, table: Table) -> int:
     missed = []
     with Tollgate(args, shlex.split(args.dev), is_funded=False) as cluster:
         for rate in sorted(args.rates):
             report = offer(cluster, rate)
-            classes = scored_classes(report)
-            worst = 100 * min(figures["on_time"] for figures in classes.values())
-            figures = {"held": report["held_in_full"], "per_s": round(report["goodput"])}
-            table.add(f"{side}, {rate:,}/s", figures | {"worst_class_%": worst} | report["costs"])
-            for name, it in classes.items():
-                waits = f"p50 {it['p50_ms']:.1f} ms, p99 {it['p99_ms']:.1f} ms"
-                print(f"    {name:15}{it['on_time']:8.2%} on time, {waits}")
+            record(table, f"{side}, {rate:,}/s", report)
             if not report["held_in_full"]:
                 missed.append(rate)
     return max((rate for rate in args.rates if not missed or rate < missed[0]), default=0)

@@ -11,7 +11,7 @@ import re
 import shlex
 from pathlib import Path
 
-from climb import offer, scored_classes
+from climb import offer, record
 from harness import REPLICAS, Table, Tollgate, arguments, free_ports, succeeds
 
 
@@ -43,16 +43,7 @@ def measure(args: argparse.Namespace, flags: list[str], table: Table) -> None:
             args.flags = ["--via", "http", "--gateways", ",".join(urls), *flags]
             args.flags += ["--http2"] * (version == "2")
             report = offer(cluster, rate, gateways=pids)
-            classes = scored_classes(report)
-            worst = 100 * min(figures["on_time"] for figures in classes.values())
-            figures = {"held": report["held_in_full"], "per_s": round(report["goodput"])}
-            row = f"{args.tollgate}, HTTP/{version}, {rate:,}/s"
-            table.add(row, figures | {"worst_class_%": worst} | report["costs"])
-            cells = (
-                f"{name} {100 * it['on_time']:.1f} {it['p50_ms']:.1f}/{it['p99_ms']:.1f}"
-                for name, it in classes.items()
-            )
-            print("   ", ", ".join(cells))
+            record(table, f"{args.tollgate}, HTTP/{version}, {rate:,}/s", report)
 
 
 def main() -> None:

@@ -37,6 +37,9 @@ def arguments(doc: str, seconds: int) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=doc, formatter_class=Help)
     release = HERE.parent / "target/release/tollgate"
     parser.add_argument("--tollgate", type=Path, default=release, help="its release binary")
+    parser.add_argument(
+        "--load-with", type=Path, help="another binary, whose `bench` is to load it"
+    )
     parser.add_argument("--runs", type=int, default=3, help="of each side")
     parser.add_argument("--seconds", type=int, default=seconds, help="scored, in each run")
     parser.add_argument("--accounts", type=int, default=1_000_000, help="funded")
@@ -122,6 +125,7 @@ class Tollgate(Stage):
     ) -> None:
         super().__init__(args.dir)
         self.args, self.binary = args, args.tollgate.resolve()
+        self.load = (args.load_with or args.tollgate).resolve()
         self.shape, self.is_funded = shape, is_funded
 
     def __enter__(self) -> Self:
@@ -139,7 +143,7 @@ class Tollgate(Stage):
 
     def report(self, *flags: object) -> Result:
         """What `tollgate bench` reports with these flags."""
-        return dict(json.loads(run(self.binary, "bench", "--json", "-q", *flags, env=self.env)))
+        return dict(json.loads(run(self.load, "bench", "--json", "-q", *flags, env=self.env)))
 
     def bench(self, *flags: object) -> Result:
         return self.report("--wallets", self.args.accounts, *flags)
@@ -149,7 +153,7 @@ class Tollgate(Stage):
         times = ["--warmup", WARMUP_S, "--duration", seconds]
         mix = ["--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
         # The first version has only the brief mix, and checks the wallets that it has touched.
-        can_check_all = "--check-all" in run(self.binary, "bench", "--help")
+        can_check_all = "--check-all" in run(self.load, "bench", "--help")
         mix += ["--mix", "brief", "--check-all"] if can_check_all else []
         report = self.bench("--skip-setup", "--rate", int(rate), *times, *mix, *flags)
         assert report["violations"] == 0

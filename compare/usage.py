@@ -5,6 +5,11 @@ import os
 import time
 from pathlib import Path
 
+from machine_use import machine_counters, thread_counters
+
+# Kinds of thread that take less of a core than this are not shown.
+CORES_SHOWN_MIN = 0.2
+
 
 class Usage:
     """Counts from its creation. A process counts under its name, with all that it has started."""
@@ -20,6 +25,39 @@ class Usage:
     def for_each_transfer(self, rate: int) -> dict[str, float]:
         offered = rate * (time.monotonic() - self.began)
         return {name: (now - self.before[name]) / offered for name, now in self.totals().items()}
+
+
+class TimeSpent:
+    """Where the time of this machine, and of some processes' threads, goes from its creation."""
+
+    def __init__(self, folder: Path, **processes: list[int]) -> None:
+        self.folder, self.processes, self.began = folder, processes, time.monotonic()
+        self.machine, self.threads = machine_counters("lo", folder), thread_counters()
+
+    def describe(self) -> str:
+        """In cores: each kind of thread in user/kernel/queued, and the busiest of that kind."""
+        seconds, machine = time.monotonic() - self.began, machine_counters("lo", self.folder)
+        kinds: dict[str, list[list[float]]] = {}
+        threads = thread_counters()
+        for name, roots in self.processes.items():
+            pids = {pid for root in roots for pid in family_ticks(root)}
+            ids = {task.name for pid in pids for task in Path(f"/proc/{pid}/task").glob("*")}
+            for key in threads.keys() & self.threads.keys():
+                if key[0] in ids:
+                    times = zip(threads[key], self.threads[key], strict=True)
+                    cores = [(now - then) / seconds for now, then in times]
+                    kinds.setdefault(f"{name}.{key[1]}", []).append(cores)
+        cells = [
+            f"{key} {(machine[key] - self.machine[key]) / seconds:.1f}"
+            for key in ("idle", "stolen", "disk busy")
+            if key in machine
+        ]
+        for kind, all_cores in sorted(kinds.items()):
+            sums = [sum(column) for column in zip(*all_cores, strict=True)]
+            if sum(sums) >= CORES_SHOWN_MIN:
+                busiest = max(user + kernel for user, kernel, _ in all_cores)
+                cells.append(f"{kind} {'/'.join(f'{it:.1f}' for it in sums)} ({busiest:.2f})")
+        return ", ".join(cells)
 
 
 def cpu_us(root: int) -> float:
