@@ -7,12 +7,15 @@ Flags after `--` go to `tollgate bench`, as in `-- --mix national --merchant-rat
 """
 
 import argparse
+import contextlib
 import json
 import shlex
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from bursts import Traffic
@@ -23,6 +26,8 @@ from usage import TimeSpent, Usage
 REST_S_PER_MILLION_WALLETS = 3
 REST_BETWEEN_RATES_S = 2
 END_MARGIN_S = 1
+# That is 36 s, so a run of 40 s stores its history twice, and forgets.
+RETENTION_HOURS = 0.01
 
 
 def traffic_flags(cluster: Tollgate, rate: int) -> list[object]:
@@ -82,9 +87,21 @@ def record(table: Table, row: str, report: Result) -> None:
     print("    cores:", report["time_spent"], flush=True)
 
 
+@contextlib.contextmanager
+def fresh_cluster(args: argparse.Namespace) -> Iterator[Tollgate]:
+    """With `--store`, it has an empty, encrypted store that lasts as long as it does."""
+    with contextlib.ExitStack() as stack:
+        shape = shlex.split(args.dev)
+        if args.store:
+            folder = stack.enter_context(tempfile.TemporaryDirectory(dir=args.store))
+            shape += ["--store", f"file://{folder}/store", "--store-key", f"{folder}/key"]
+            shape += ["--set", f"retention_hours={RETENTION_HOURS}"]
+        yield stack.enter_context(Tollgate(args, shape, is_funded=False))
+
+
 def climb(args: argparse.Namespace, side: str, table: Table) -> int:
     missed = []
-    with Tollgate(args, shlex.split(args.dev), is_funded=False) as cluster:
+    with fresh_cluster(args) as cluster:
         for rate in sorted(args.rates):
             report = offer(cluster, rate)
             record(table, f"{side}, {rate:,}/s", report)
@@ -102,6 +119,11 @@ def main() -> None:
     parser.add_argument("--dev", default=shape, help="flags for `tollgate dev --secure`")
     parser.add_argument("--bursts", action="store_true", help="replay the traffic of bursts.py")
     parser.add_argument("--against", type=Path, help="another binary, to run in turns with")
+    parser.add_argument(
+        "--store",
+        type=lambda folder: Path(folder).resolve(),
+        help="keep a store in this folder, with a retention of 36 s; needs `-- --keys uuid7`",
+    )
     parser.add_argument("flags", nargs="*", help="for `tollgate bench`")
     args, table = parser.parse_args(), Table()
     sides = {"this build": args.tollgate} | ({"the other": args.against} if args.against else {})
