@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 /// Every file under `dir`, in order. Its owner may be running, so some may be gone again.
@@ -24,21 +25,29 @@ pub fn copy_folder(from: &Path, to: &Path) {
 }
 
 /// The files of a server's log, as they once were.
-pub struct SavedLog(Vec<(PathBuf, Vec<u8>)>);
+pub struct SavedLog {
+    segments: Vec<(PathBuf, Vec<u8>)>,
+    /// The file whose time tells how far the log is synced, and that time.
+    gauge: (fs::File, SystemTime),
+}
 
 impl SavedLog {
     pub fn of(dir: &Path) -> Self {
+        let gauge = fs::File::open(dir.join("synced")).unwrap();
+        let time = gauge.metadata().unwrap().modified().unwrap();
         let mut files = files_in(dir);
         files.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
-        Self(files.into_iter().map(|file| (file.clone(), fs::read(file).unwrap())).collect())
+        let segments = files.into_iter().map(|file| (file.clone(), fs::read(file).unwrap()));
+        Self { segments: segments.collect(), gauge: (gauge, time) }
     }
 
     /// Puts the old bytes back as a volume's rollback would, so that the files show no trace of a copy.
     pub fn roll_back(self) {
-        for (file, old) in self.0.into_iter().filter(|(file, old)| fs::read(file).unwrap() != *old)
-        {
+        let Self { segments, gauge: (gauge, time) } = self;
+        for (file, old) in segments.iter().filter(|(file, old)| fs::read(file).unwrap() != *old) {
             fs::write(file, old).unwrap();
         }
+        gauge.set_modified(time).unwrap();
     }
 }
 
