@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -156,15 +157,48 @@ fn nor_are_new_times() {
     assert_eq!(disk_after(&dir, "touch 0.0/log-*"), Disk::Intact, "it counts as a copy");
 }
 
-/// A known issue (bug 589). `rsync --checksum --inplace` writes only to the file that differs.
+/// Bug 589. `rsync --checksum --inplace` writes only to the file that differs.
 #[test]
-#[should_panic(expected = "it passes as current")]
 fn old_bytes_in_the_active_segment_alone_show() {
     let (_root, dir) = used_folder();
     shell(dir.parent().unwrap(), "cp -a 0.0 copy");
     open(&dir).log.append(&write([entry(11, 100)])).unwrap();
     let restore = "dd status=none conv=notrunc if=copy/log-00000001 of=0.0/log-00000001";
-    assert_ne!(disk_after(&dir, restore), Disk::Intact, "it passes as current");
+    assert_eq!(disk_after(&dir, restore), Disk::Old);
+    assert_eq!(disk_after(&dir, "true"), Disk::Old);
+    open(&dir).log.append(&write([standing(1)])).unwrap();
+    assert_eq!(disk_after(&dir, "true"), Disk::Intact);
+}
+
+#[test]
+fn so_do_those_of_a_copy_that_was_made_while_the_server_ran() {
+    let (_root, dir) = used_folder();
+    let mut log = open(&dir).log;
+    log.append(&write([entry(11, 100)])).unwrap();
+    shell(&dir, "cp log-00000001 ../copy; sleep 0.02");
+    log.append(&write([entry(12, 100)])).unwrap();
+    drop(log);
+    let restore = "dd status=none conv=notrunc if=copy of=0.0/log-00000001";
+    assert_eq!(disk_after(&dir, restore), Disk::Old);
+}
+
+#[test]
+fn a_gauge_that_is_behind_missing_or_new_accuses_nobody() {
+    let (_root, dir) = used_folder();
+    for (index, command) in (11..).zip(["touch -d @1", "touch -d @0", "touch", "rm"]) {
+        open(&dir).log.append(&write([entry(index, 100)])).unwrap();
+        assert_eq!(disk_after(&dir, &format!("{command} 0.0/synced")), Disk::Intact, "{command}");
+    }
+}
+
+#[test]
+fn nor_does_that_of_a_log_which_was_discarded() {
+    let (_root, dir) = used_folder();
+    flip(&dir.join("log-00000001"), 30);
+    assert_eq!(disk_after(&dir, "touch -d @99 0.0/synced"), Disk::Lost);
+    assert!(fs::metadata(dir.join("synced")).unwrap().mtime() > 1_000_000_000);
+    open(&dir).log.append(&write([standing(1)])).unwrap();
+    assert_eq!(disk_after(&dir, "true"), Disk::Intact);
 }
 
 /// Bug 535. `restic restore` writes over each file, and then sets its times back.
