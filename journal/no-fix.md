@@ -15,7 +15,7 @@ This stands only if nobody remembers better. A peer that has heard of the commit
 This entry used to give up on a shard that knows better but is silent for the whole grace. That was a choice of time over a right answer, and [it has been reversed](bugs/bug-102-long-election-timeout-eats-the-grace.md).
 Disks that are all lost and founded again are the same case, with the first start as the earlier state. A client may hold an answer that shows the loss, but the cluster does not know its clients and cannot wait for them.
 
-**Old bytes are written into the log's segments, and no other file is touched.** Those files then have their inodes, a time of writing, and a true earlier state. An honest log has the same if its last write was torn by a power cut, and then it must serve. So this counts as a rollback of the volume.
+**Old bytes from the last seconds before a power cut are written into the log's segments, and no other file is touched.** Those files then have their inodes, a time of writing, and a true earlier state. The [gauge](bugs/bug-589-old-bytes-in-the-active-segment.md) exposes older bytes, but the cut has taken back its last steps. An honest log has the same if its last write was torn, and then it must serve. So this counts as a rollback of the volume.
 
 **The only disk that knows better is set aside, and another answers in its place.** Let every volume of shard S go back in a power cut, past a debit whose credit is on one disk of shard T. That replica starts on an empty or an old disk.
 All disks and messages are then the same as after a power cut before that debit, in which one disk of T was destroyed or restored. Both shards must return from that, and the true disk may never come back. So S goes on, and the debit is lost.

@@ -11,7 +11,7 @@ With more than eight shards, rebooted replicas share out this asking. With a mar
 Evidence against a disk is any of these:
 
 - It is empty, or a checksum fails, or records are missing.
-- Its log lacks the write that its [mark](../docs/disks.md#the-mark) names.
+- Its log lacks the write that its [mark](../docs/disks.md#the-mark) or its [gauge](bugs/bug-589-old-bytes-in-the-active-segment.md) names.
 - Its files are not the ones that the replica wrote. The replica's identity file must have the same
   inode and change time, and the log's newest segment the same inode and birth time. `cp`, `rsync`
   and `tar` all trip this. So do `chown -R` and `chmod -R`, unless a [mark](../docs/disks.md#the-mark) proves that the disk is current.

@@ -30,6 +30,7 @@ use self::place::Name;
 pub(crate) use self::place::{claim_in_memory, path_in_memory};
 use crate::{
     files::{File, Stamp},
+    gauge::Gauge,
     log::{GroupId, frame::FrameId},
 };
 
@@ -56,6 +57,7 @@ struct Note {
 pub(crate) struct Mark {
     note: Note,
     place: Option<MarkFile>,
+    gauge: Option<Gauge>,
 }
 
 /// What a mark proves of the log.
@@ -89,7 +91,12 @@ impl Mark {
         if !is_held {
             vouched_for.clear();
         }
-        (Self { note: Note { log, frame: last, vouched_for }, place }, proof)
+        (Self { note: Note { log, frame: last, vouched_for }, place, gauge: None }, proof)
+    }
+
+    /// Has the log's gauge follow the frames from now on.
+    pub fn drive(&mut self, gauge: Option<Gauge>) {
+        self.gauge = gauge;
     }
 
     pub fn is_kept(&self) -> bool {
@@ -118,6 +125,7 @@ impl Mark {
 
     pub fn note_synced(&mut self, frame: FrameId) -> io::Result<()> {
         self.note.frame = Some(frame);
+        self.gauge.iter_mut().for_each(|it| it.follow(frame.start));
         self.save()
     }
 

@@ -15,7 +15,7 @@ pub(crate) use real::{REST_MIN, RealFiles, copy_file, is_in_memory, write_out};
 use serde::{Deserialize, Serialize};
 pub(crate) use tollgate_wire::ASIDE;
 
-use crate::background::Pace;
+use crate::{background::Pace, gauge::Gauge};
 
 pub(crate) const SECTOR_BYTES: usize = 512;
 
@@ -44,6 +44,11 @@ pub(crate) trait Files: Send + Sync {
     /// Whether the file is empty, and has been written to since it was created, as only a copy would do.
     fn is_empty_copy(&self, _name: &str) -> bool {
         false
+    }
+
+    /// Opens or creates the gauge of the log in this folder, if its files have times.
+    fn gauge(&self) -> Option<Gauge> {
+        None
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

@@ -19,6 +19,7 @@ use crate::{
     disposal,
     error::Result,
     fork::STAGED,
+    gauge::Gauge,
     recovery::ARCHIVE,
     space::{self, DROPPED},
     unreadable::Source,
@@ -162,6 +163,11 @@ impl Files for RealFiles {
         let born = meta.created().ok().filter(|&time| time > UNIX_EPOCH);
         let age = born.and_then(|born| meta.modified().ok()?.duration_since(born).ok());
         meta.len() == 0 && age.is_some_and(|it| it.as_nanos() as i128 > CLOCK_SLACK_NS)
+    }
+
+    fn gauge(&self) -> Option<Gauge> {
+        let warn = |error: &_| tracing::warn!(%error, "cannot note how far the log is synced");
+        Gauge::open(&self.path).inspect_err(warn).ok()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
