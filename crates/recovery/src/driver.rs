@@ -19,6 +19,8 @@ use crate::{
     wallets::{Closing, Witness},
 };
 
+const REUSED: &str = "its debit is lost, and another transfer has its ID";
+
 /// The restored cluster.
 #[expect(async_fn_in_trait, reason = "a recovery is one task")]
 pub trait Shards {
@@ -128,6 +130,13 @@ impl<S: Shards> Driver<'_, S> {
 
     /// Applies all that is not recent.
     async fn pass_gaps(&mut self, lanes: &mut [Line<'_>]) -> Result<()> {
+        // A payer's own lane says what its IDs mean, however late that is applied.
+        let lost = self.loose.split_off(&self.plan.reused_ids()?).into_items(self.plan);
+        for (item, fit) in self.try_each(lost, false).await? {
+            let is_refused = matches!(fit, Fit::Refused(_));
+            self.count(&item, if is_refused { Fit::Refused(REUSED.into()) } else { fit });
+        }
+
         // The tally of a recorded refund may count these, so they must not be taken off it again.
         let is_first =
             |it: &Item| it.is_refund() && !planted::bug("recovery-counts-a-refund-twice");
@@ -302,11 +311,12 @@ impl<S: Shards> Driver<'_, S> {
     }
 
     fn explain(&self, item: &Item, misfit: Fit) -> String {
-        match misfit {
+        let why = match misfit {
             _ if self.pays_unpayable(item) => "its payee is closed, or has another asset".into(),
             Fit::Refused(why) => why,
             _ => "its payer lacks the money, so earlier events are missing".into(),
-        }
+        };
+        item.payees().into_iter().fold(why, |why, payees| format!("{why} (it paid {payees})"))
     }
 
     fn pays_unpayable(&self, item: &Item) -> bool {

@@ -70,6 +70,14 @@ impl Item {
         self.captures().filter_map(|(hold, ends)| ends.then_some(hold)).chain(released.cloned())
     }
 
+    /// Whom it pays, and how much. A name alone may also be that of another payment.
+    pub fn payees(&self) -> Option<String> {
+        let paid = self.parts().filter(|(_, step)| is_accepted(step));
+        let told =
+            |(it, _): &(Transfer, _)| Some(format!("{} to wallet {}", it.amount, it.payee()?));
+        Some(Vec::from_iter(paid.filter_map(told)).join(", ")).filter(|it| !it.is_empty())
+    }
+
     /// What the report calls it.
     pub fn name(&self) -> String {
         match &self.outcome {
@@ -91,6 +99,14 @@ impl Item {
 
 pub(crate) fn is_accepted(step: &Step) -> bool {
     !matches!(step, Step::Rejected(_) | Step::Reverted(..))
+}
+
+/// Whether two parts with one transfer's ID cannot be of the same transfer.
+pub(crate) fn are_rivals(one: &Transfer, other: &Transfer) -> bool {
+    let legs = |it: &Transfer| it.leg().map(|it| it.count);
+    let is_same_leg = one.part_id().index() == other.part_id().index();
+    legs(one) != legs(other)
+        || is_same_leg && (one.payee(), one.amount) != (other.payee(), other.amount)
 }
 
 pub(crate) fn is_paid_refund((part, step): &(Transfer, Step)) -> bool {

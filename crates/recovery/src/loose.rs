@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
 use tollgate_ledger::{Step, Tally, Transfer, TransferId};
 
 use crate::{
     Plan,
-    item::{Decision, Item, group_of, is_whole_group},
+    item::{Decision, Item, are_rivals, group_of, is_whole_group},
 };
 
 struct Known {
@@ -33,6 +34,15 @@ impl Loose {
         loose
     }
 
+    /// Takes out all that has one of these IDs.
+    pub fn split_off(&mut self, ids: &HashSet<TransferId>) -> Self {
+        let has_id = |it: &mut Item| it.parts().any(|(part, _)| ids.contains(&part.id));
+        Self {
+            known: ids.iter().filter_map(|id| self.known.remove_entry(id)).collect(),
+            rivals: self.rivals.extract_if(.., has_id).collect(),
+        }
+    }
+
     pub fn add(&mut self, item: &Item) {
         for (parts, tally) in item.outcome.decisions() {
             parts.iter().for_each(|part| self.add_part(part.clone(), tally, item.at_ms));
@@ -42,9 +52,7 @@ impl Loose {
     fn add_part(&mut self, part: (Transfer, Step), tally: Option<Tally>, at_ms: u64) {
         let empty = Known { parts: BTreeMap::new(), tally, at_ms };
         let known = self.known.entry(part.0.id.clone()).or_insert(empty);
-        let is_rival =
-            |(it, _): &(Transfer, _)| (it.payee(), it.amount) != (part.0.payee(), part.0.amount);
-        if known.parts.get(&part.0.part_id().index()).is_some_and(is_rival) {
+        if known.parts.values().any(|(it, _)| are_rivals(it, &part.0)) {
             return self.rivals.push(Item::of(vec![(vec![part], tally)], at_ms));
         }
         (known.tally, known.at_ms) = (known.tally.or(tally), known.at_ms.min(at_ms));

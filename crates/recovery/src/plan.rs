@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tollgate_ledger::{
     Amount, Fact, PartId, Reason, RunEntry, RunFact, RunId, RunRecord, ShardId, Step, Tally,
     Transfer, TransferId, with_encoding,
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Gap, Input, Record,
     extent::Extents,
-    item::{Item, is_paid_refund},
+    item::{Item, are_rivals, is_paid_refund},
     stories::{Place, Stories},
     wallets::{Wallets, Witness},
 };
@@ -127,6 +127,28 @@ impl<'a> Plan<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The IDs of the payments that are known only by their ends and are not recent, if a lane has another payment
+    /// under the same ID. That shard has lost commits, and its key has paid again. It reads the input once more.
+    pub(crate) fn reused_ids(&self) -> Result<HashSet<TransferId>> {
+        let mut lost = HashMap::<_, Vec<_>>::default();
+        for story in self.stories.undebited().filter(|it| it.at_ms <= self.input.recent_after_ms) {
+            lost.entry(&story.part.id).or_default().push(&story.part);
+        }
+        let mut reused = HashSet::default();
+        for lane in self.input.events.shards().into_iter().filter(|_| !lost.is_empty()) {
+            for record in self.input.events.after(lane, self.input.shared_through(lane)) {
+                if let Fact::Transfer { transfer, step, .. } = record?.fact
+                    && matches!(step, Step::Completed | Step::Debited(_) | Step::Held(_))
+                    && let Some(parts) = lost.get(&transfer.id)
+                    && parts.iter().any(|it| are_rivals(it, &transfer))
+                {
+                    reused.insert(transfer.id);
+                }
+            }
+        }
+        Ok(reused)
     }
 
     /// The refunded payments, by ID and leg, whose amounts are needed and are not in the input. Set those that the
