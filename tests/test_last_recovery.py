@@ -303,3 +303,28 @@ def test_the_last_run_refuses_all_of_a_group_that_lacks_a_member(tmp_path):
             3, "recover", "part.jsonl", "--past-gaps"
         )
         assert finals(new.client(), 1, 4) == [95, 5]
+
+
+def test_a_reused_key_keeps_the_payers_payment_although_that_has_no_end(tmp_path):
+    """Bug 617. The payee's shard has the lost payment's credit, and the payer's only the later debit."""
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-2", "5")
+        post(lost, "issues", key="funds", to=1, amount=100)
+        lost.run("backup", "backup")
+        post(lost, "transfers", key="twice", from_=1, to=2, amount=100)
+        lost.run("export", "lost")
+    events = [json.loads(it) for it in (tmp_path / "lost/events.jsonl").read_text().splitlines()]
+    debit, *ends = [it for it in events if it["shard"] == 1 and it.get("key") == "twice"]
+    assert debit["type"] == "debited"
+    debit.update(to=5, amount=60)
+    kept = [it for it in events if it not in ends]
+    (tmp_path / "part.jsonl").write_text("".join(json.dumps(it) + "\n" for it in kept))
+
+    with restored(tmp_path) as new:
+        said = new.refusal(3, "recover", "part.jsonl", "--past-gaps")
+        assert "another transfer has its ID (it paid 100 to wallet 2)" in said
+        assert finals(new.client(), 1, 2, 5) == [40, 0, 60]
+        again = new.refusal(3, "recover", "part.jsonl", "--past-gaps")
+        assert "0 outcomes recovered" in again
+        assert "1 refused" in again

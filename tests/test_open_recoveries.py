@@ -1,7 +1,5 @@
 """Open bugs of `recover`'s last run. Each test is expected to fail, and only in `expect`."""
 
-import json
-
 from conftest import BINARY
 from released.fleet import Fleet
 from test_last_recovery import keep_events, post, read_run
@@ -36,28 +34,3 @@ def test_a_payroll_is_not_paid_again_after_a_namesake_has_taken_its_lost_holds_k
 
         said = pay_row(new, owner=1, payee=3)
         expect(finals(new.client(), 3) == [30], said)
-
-
-@open_bug(617)
-def test_a_reused_key_keeps_the_payers_payment_although_that_has_no_end(tmp_path):
-    """The payee's shard has the lost payment's credit, and the payer's only the later debit."""
-    with Fleet(BINARY, tmp_path) as lost:
-        lost.found()
-        lost.run("wallet", "open", "1-2", "5")
-        post(lost, "issues", key="funds", to=1, amount=100)
-        lost.run("backup", "backup")
-        post(lost, "transfers", key="twice", from_=1, to=2, amount=100)
-        lost.run("export", "lost")
-    events = [json.loads(it) for it in (tmp_path / "lost/events.jsonl").read_text().splitlines()]
-    debit, *ends = [it for it in events if it["shard"] == 1 and it.get("key") == "twice"]
-    assert debit["type"] == "debited"
-    debit.update(to=5, amount=60)
-    kept = [it for it in events if it not in ends]
-    (tmp_path / "part.jsonl").write_text("".join(json.dumps(it) + "\n" for it in kept))
-
-    with restored(tmp_path) as new:
-        said = new.refusal(3, "recover", "part.jsonl", "--past-gaps")
-        assert "another transfer has its ID" in said
-        balances = finals(new.client(), 1, 2, 5)
-        assert balances in ([40, 0, 60], [0, 100, 0])
-        expect(balances == [40, 0, 60], said)
