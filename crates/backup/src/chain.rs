@@ -91,6 +91,19 @@ impl Link {
         Ok(Some(Self { dir, near: Vec::new(), manifest, needed }))
     }
 
+    /// The folder that this one is a copy of, if that is still where it was taken or beside the earlier backup `base`.
+    fn original(&self, base: &Path) -> Option<PathBuf> {
+        let (here, taken_in) = (self.dir.canonicalize().ok()?, Manifest::taken_in(&self.dir));
+        if taken_in.as_ref().is_some_and(|it| it.canonicalize().is_ok_and(|it| it == here)) {
+            return None;
+        }
+        let beside = base.with_file_name(taken_in.as_ref().unwrap_or(&here).file_name()?);
+        let is_twin = |it: &PathBuf| {
+            *it != here && Manifest::read(it).is_ok_and(|it| it.id() == self.manifest.id())
+        };
+        taken_in.into_iter().chain([beside]).filter_map(|it| it.canonicalize().ok()).find(is_twin)
+    }
+
     /// Opens its own file of a shard's events, which checks the hash.
     fn open(&self, shard: ShardId) -> Result<Reader<Event>> {
         let hash = &self.manifest.shards[usize::from(shard)].events_hash;
@@ -170,6 +183,30 @@ impl Backup {
     /// Where the earlier backups that have some of its events were found, latest first.
     pub fn base_folders(&self) -> impl Iterator<Item = &Path> {
         self.chain[1..].iter().filter(|it| !it.is_passed_over()).map(|it| it.dir.as_path())
+    }
+
+    /// Fails if it is a copy, or adds to one, that was made without its base, and so reads its original's.
+    pub(crate) fn check_copied_whole(&self) -> Result<()> {
+        let earlier = self.chain[1..].iter().filter(|it| !it.is_passed_over());
+        let read = Vec::from_iter(self.chain[..1].iter().chain(earlier));
+        for (later, base) in read.iter().zip(&read[1..]) {
+            let (here, found) = (later.dir.canonicalize()?, base.dir.canonicalize()?);
+            let Some(original) =
+                later.original(&found).filter(|_| base.dir.parent() != here.parent())
+            else {
+                continue;
+            };
+            let is_found = |it: &Path| it.canonicalize().is_ok_and(|it| it == found);
+            ensure!(
+                !Self::open(&original).is_ok_and(|it| it.base_folders().any(is_found)),
+                "{} is a copy of {}, and lacks its base, which was found only in {}; copy that too, \
+                 and put it beside the copy",
+                here.display(),
+                original.display(),
+                found.display()
+            );
+        }
+        Ok(())
     }
 
     /// The manifests of the earlier backups that only lead to others.

@@ -86,6 +86,7 @@ impl Backup {
     /// not lead to their books are an error, unless the manifest already names a flaw.
     pub fn verify(&self) -> Result<Checkpoint> {
         self.check_copies()?;
+        self.check_copied_whole()?;
         match self.read_back(&[], None)? {
             (_, Some(shard)) if self.manifest.flaw.is_none() => bail!(history::refusal(shard)),
             (checkpoint, _) => Ok(checkpoint),

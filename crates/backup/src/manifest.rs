@@ -4,11 +4,11 @@ use std::{
     fs::{self, File},
     io::Write,
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tollgate_ledger::{FIRST_VERSION, Term, Version, Versions};
 
 use crate::{
@@ -78,6 +78,9 @@ struct Envelope<T> {
     /// `288e0d4b` reads the file. Each is checked by its own ID, which the next in the chain names.
     #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
     passed_over: Vec<T>,
+    /// The folder that it was written to, by which a copy knows its original. `fc1cbfc0` neither writes nor reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    taken_in: Option<String>,
 }
 
 impl Manifest {
@@ -98,7 +101,7 @@ impl Manifest {
             format!("{} is not a finished backup: cannot read its {NAME}", dir.display())
         })?;
         let damaged = || format!("{} is damaged; use another copy", path.display());
-        let Envelope { format, id, backup, passed_over } =
+        let Envelope { format, id, backup, passed_over, .. } =
             serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(
             (OLDEST_FORMAT..=FORMAT).contains(&format),
@@ -111,12 +114,23 @@ impl Manifest {
         Ok((manifest, serde_json::from_value(passed_over.into()).with_context(damaged)?))
     }
 
+    /// Where the backup in `dir` was taken, if its file says so.
+    pub(crate) fn taken_in(dir: &Path) -> Option<PathBuf> {
+        let file: Envelope<IgnoredAny> =
+            serde_json::from_slice(&fs::read(dir.join(NAME)).ok()?).ok()?;
+        file.taken_in.map(PathBuf::from)
+    }
+
     pub(crate) fn write(&self, dir: &Path, passed_over: Vec<&Self>) -> Result<()> {
         let text = serde_json::to_string_pretty(&Envelope {
             format: format_of(self.version.unwrap_or(FIRST_VERSION)),
             id: self.id(),
             backup: self,
             passed_over,
+            taken_in: self
+                .base
+                .as_ref()
+                .and_then(|_| Some(dir.canonicalize().ok()?.to_str()?.into())),
         })?;
         let (draft, path) = (dir.join(DRAFT), dir.join(NAME));
         let write = || {
