@@ -62,16 +62,35 @@ async fn a_chain_that_has_moved_holds_what_a_whole_backup_does() {
 
 /// Bug 587.
 #[tokio::test]
-async fn the_check_of_a_copy_says_that_it_has_read_the_originals_base() {
+async fn the_check_of_a_copy_fails_until_it_has_every_base() {
     let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 1).await);
     let root = kept.path().canonicalize().unwrap();
     Backup::take(&dev.client, &root.join("a")).await.unwrap();
-    dev.run(&adding(&root, "b", "a")).await.says(0, "balanced");
-    copy_folder(&root.join("b"), &root.join("offsite/b"));
-    let found = |name| format!("found in {}\n", root.join(name).display());
-    run(&root, "backup offsite/b --verify").await.says(0, &found("a"));
-    copy_folder(&root.join("a"), &root.join("offsite/a"));
-    run(&root, "backup offsite/b --verify").await.says(0, &found("offsite/a"));
+    for (name, base) in [("b", "a"), ("disk/c", "b")] {
+        dev.wallet(0, 100).await;
+        dev.run(&adding(&root, name, base)).await.says(0, "balanced");
+    }
+    let verify = async |name| run(&root, &format!("backup {name} --verify")).await;
+    let copy = |from, to| copy_folder(&root.join(from), &root.join("offsite").join(to));
+    let only_in = |name| format!("was found only in {};", root.join(name).display());
+    copy("disk/c", "latest");
+    verify("disk/c").await.says(0, "balanced");
+    verify("offsite/latest").await.says(1, &only_in("b"));
+    copy("b", "b");
+    verify("offsite/latest").await.says(1, &only_in("a"));
+
+    // An earlier release did not note where it took a backup.
+    let manifest = root.join("offsite/b/manifest.json");
+    let text = fs::read_to_string(&manifest).unwrap();
+    fs::write(manifest, text.replace("taken_in", "unknown")).unwrap();
+    verify("offsite/b").await.says(1, &only_in("a"));
+
+    copy("a", "a");
+    let found = format!("found in {}\n", root.join("offsite/a").display());
+    verify("offsite/latest").await.says(0, &found);
+    // One that was moved is the only one, and its chain is whole.
+    fs::rename(root.join("disk"), root.join("other-disk")).unwrap();
+    verify("other-disk/c").await.says(0, "balanced");
 }
 
 #[tokio::test]
