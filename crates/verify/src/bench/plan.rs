@@ -22,6 +22,10 @@ use crate::load::{
 
 const WARMUP: Duration = Duration::from_secs(2);
 
+/// A replay's busiest lane is taken to have this many times its share, because all the requests of
+/// a hot wallet go through one lane.
+const REPLAY_SKEW: f64 = 1.5;
+
 pub struct Plan {
     pub description: Description,
     pub population: Arc<dyn Population>,
@@ -91,7 +95,7 @@ impl Plan {
         let dealer = Dealer::new(&replay.orders);
         let moved_by_others = replay.keep_part(&dealer, part, parts);
         let ended_before = replay.ended_before(context).await?;
-        let rate = replay.peak_requests_per_s();
+        let rate = replay.peak_requests_per_s() * REPLAY_SKEW;
         let Replay { funding, funding_key, hash, orders, reads, mut faults, .. } = replay;
         let threads = threads(args, context, rate).await?;
         let mut description = describe(args, context, warmup, end - warmup, threads);

@@ -5,6 +5,7 @@
 //! between the two. Records may come in any order, except that a call's [`Sent`] comes before its
 //! answers, and each reader's [`Event`]s come in the order in which it got them.
 
+mod page;
 mod recorder;
 pub(crate) mod spelling;
 

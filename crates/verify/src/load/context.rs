@@ -84,7 +84,8 @@ impl LoadContext {
         name: &str,
         work: impl AsyncFnOnce(Self) -> Result<T> + Send + 'static,
     ) -> Result<Task<T>> {
-        let (context, (done, result)) = (self.clone(), oneshot::channel());
+        let context = Self { recorder: self.recorder.for_another_thread(), ..self.clone() };
+        let (done, result) = oneshot::channel();
         let run = move || {
             runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
                 let client =

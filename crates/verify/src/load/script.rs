@@ -2,7 +2,7 @@
 
 use std::vec;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, HashSet, HashSetExt};
 use tollgate_ledger::{Amount, Key, Kind, ShardMap, Transfer, TransferId, WalletId};
 
 use super::{Order, Population, Provision, ReadOrder, Traffic};
@@ -11,7 +11,8 @@ use super::{Order, Population, Provision, ReadOrder, Traffic};
 pub struct Script {
     orders: vec::IntoIter<Order>,
     reads: vec::IntoIter<ReadOrder>,
-    ended: HashSet<Transfer>,
+    /// Whether each transfer that is sent again, or had ended before, is known to have ended.
+    has_ended: HashMap<Transfer, bool>,
     /// The IDs that some order names in `after`, and that this script sends.
     fundings: HashMap<TransferId, Funding>,
 }
@@ -105,18 +106,21 @@ impl Script {
     pub fn new(
         mut orders: Vec<Order>,
         mut reads: Vec<ReadOrder>,
-        mut ended: HashSet<Transfer>,
+        ended: HashSet<Transfer>,
     ) -> Self {
         orders.sort_by_key(|order| order.due_us);
         reads.sort_by_key(|read| read.due_us);
-        // Growing a large set in mid-run would hold the lane up.
-        ended.reserve(orders.len());
+        let mut seen = HashSet::with_capacity(orders.len());
+        let resent = orders.iter().map(|order| &order.transfer).filter(|&it| !seen.insert(it));
+        let has_ended = (resent.map(|transfer| (transfer.clone(), false)))
+            .chain(ended.into_iter().map(|transfer| (transfer, true)))
+            .collect();
         let named: HashSet<_> = orders.iter().filter_map(|order| order.after.as_deref()).collect();
         let fundings = (orders.iter().map(|order| &order.transfer.id))
             .filter(|id| named.contains(id))
             .map(|id| (id.clone(), Funding::default()))
             .collect();
-        Self { orders: orders.into_iter(), reads: reads.into_iter(), ended, fundings }
+        Self { orders: orders.into_iter(), reads: reads.into_iter(), has_ended, fundings }
     }
 }
 
@@ -153,7 +157,7 @@ impl Traffic for Script {
     }
 
     fn ends(&mut self, transfer: &Transfer) -> bool {
-        self.ended.insert(transfer.clone())
+        self.has_ended.get_mut(transfer).is_none_or(|has_ended| !std::mem::replace(has_ended, true))
     }
 }
 
@@ -161,6 +165,8 @@ impl Traffic for Script {
 pub struct Listed {
     /// In order, each with its funding. One with none is left as it is, perhaps unopened.
     wallets: Vec<(WalletId, Option<Amount>)>,
+    /// A search of `wallets` would miss the cache a dozen times for each wallet of each request.
+    places: HashMap<WalletId, usize>,
     key: Key,
     shared: Vec<WalletId>,
 }
@@ -178,7 +184,8 @@ impl Listed {
         // Stable, so the entry that stays is the one with the funding.
         wallets.sort_by_key(|&(wallet, _)| wallet);
         wallets.dedup_by_key(|&mut (wallet, _)| wallet);
-        Self { wallets, key, shared: Vec::new() }
+        let places = wallets.iter().map(|&(wallet, _)| wallet).zip(0..).collect();
+        Self { wallets, places, key, shared: Vec::new() }
     }
 
     /// The same, where other machines' loads move the money of these wallets too.
@@ -199,7 +206,7 @@ impl Population for Listed {
     }
 
     fn place(&self, wallet: WalletId) -> usize {
-        self.wallets.binary_search_by_key(&wallet, |&(wallet, _)| wallet).expect("it is listed")
+        self.places[&wallet]
     }
 
     fn shared(&self) -> Vec<WalletId> {
