@@ -18,7 +18,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from bursts import Traffic
+from bursts import SHAPES
 from harness import WARMUP_S, Result, Table, Tollgate, arguments, words
 from usage import TimeSpent, Usage
 
@@ -36,7 +36,8 @@ def traffic_flags(cluster: Tollgate, rate: int) -> list[object]:
         return ["--wallets", args.accounts, "--rate", rate, "--duration", args.seconds]
     folder = cluster.dir / "replay"
     shutil.rmtree(folder, ignore_errors=True)
-    Traffic(rate, WARMUP_S + args.seconds, args.accounts, rate, int(time.time())).write(folder)
+    seconds, seed = WARMUP_S + args.seconds, rate + args.seed
+    SHAPES[args.bursts](rate, seconds, args.accounts, seed, int(time.time())).write(folder)
     return ["--replay", folder]
 
 
@@ -117,7 +118,10 @@ def main() -> None:
     shape = "--shards 64 --machines 5 --rtt 2ms"
     parser.add_argument("--rates", type=int, nargs="+", default=rates, help="transfers a second")
     parser.add_argument("--dev", default=shape, help="flags for `tollgate dev --secure`")
-    parser.add_argument("--bursts", action="store_true", help="replay the traffic of bursts.py")
+    parser.add_argument(
+        "--bursts", nargs="?", choices=SHAPES, const="spikes", help="replay this from bursts.py"
+    )
+    parser.add_argument("--seed", type=int, default=0, help="another draws other bursts")
     parser.add_argument("--against", type=Path, help="another binary, to run in turns with")
     parser.add_argument(
         "--store",
