@@ -25,10 +25,17 @@
 
 A second tester (a model) found that a recovery at version 19 gave later payments the old IDs. So `recover` now always finalizes the upgrade.
 
-**Cost.** IDs have a new form from version 20, and the books a new section. Until then, a webhook asks for a status with each page.
+**A missed restore.** A webhook that had not run between two restores still delivered all history again. Its cursor could not tell where its cluster's events ended in the second backup. So a restore now adds the backup's cluster and last event to a list in the books, which the status shows. Books from before version 20 get that entry as `recover` finalizes the upgrade.
+
+| Option not taken | Why |
+|---|---|
+| Read back from the cursor to a leader of its cluster | That is one leader's whole time in office, and a retention may have forgotten its start |
+| Keep hashes of some delivered events in the folder | It finds only a place near the backup's end, and makes each save of the cursor far larger |
+
+**Cost.** IDs have a new form from version 20, and the books two new sections. Until then, a webhook asks for a status with each page.
 
 **What is left.** Events from before version 20 get other IDs on a restored cluster. The same folder skips those that the backup has, but not recovered ones. Recovered freezes, bounds, openings, closings and runs' records get new IDs too, since they can happen again. They move no money.
-A webhook that has not run between two restores delivers all history again, under the same IDs. Its cursor cannot tell whether the second backup descends from the first.
+A webhook that has missed a restore still delivers all history again, if that restore was of a backup from before version 20 and its recovery ended before the upgrade.
 After a restore across a doubling, a receiver that adds up the debits of all wallets can count one twice, if it had got the debit and not yet the credit.
 
-**Tests.** `test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered`, an expected failure. `test_a_payment_of_version_20_counts_once_although_the_backup_is_older`, `test_each_payment_counts_once_after_a_restore`, `test_a_shard_keeps_its_halves_through_a_restore`, `test_an_event_from_before_version_20_keeps_its_id` and `a_whole_refund_that_comes_back_is_counted_under_two_ids`.
+**Tests.** `test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered`, `test_a_payment_of_version_20_counts_once_although_the_backup_is_older`, `test_each_payment_counts_once_after_a_restore`, `test_a_shard_keeps_its_halves_through_a_restore`, `test_an_event_from_before_version_20_keeps_its_id` and `a_whole_refund_that_comes_back_is_counted_under_two_ids`.

@@ -80,6 +80,7 @@ impl Backup {
         let source = |node: Node| {
             let mut books = self.books(node.shard)?;
             books.forget_terms();
+            books.descend_from(&self.manifest.cluster, self.epoch());
             let logged = books.file_settings().map(|it| Settings::from_stored(&it.text));
             books.forget_file_settings(logged.transpose()?.and_then(|it| it.families));
             books.forget_reshard_attempts();
@@ -101,7 +102,11 @@ impl Backup {
     /// sent the books, and not the log alone. By its nonce of 0 the replicas know that their shard has
     /// had no leader, and hold its first election until all have started.
     pub(crate) fn start(&self) -> Position {
-        let epochs = self.manifest.shards.iter().map(|shard| shard.term >> EPOCH_SHIFT);
-        Position { term: (epochs.max().unwrap_or(0) + 1) << EPOCH_SHIFT, index: 1, nonce: 0 }
+        Position { term: (self.epoch() + 1) << EPOCH_SHIFT, index: 1, nonce: 0 }
+    }
+
+    /// The epoch of the cluster that took it.
+    fn epoch(&self) -> u64 {
+        self.manifest.shards.iter().map(|shard| shard.term >> EPOCH_SHIFT).max().unwrap_or(0)
     }
 }

@@ -11,6 +11,7 @@
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod access;
+mod ancestors;
 mod anticipate;
 mod archive;
 mod asset;
@@ -58,6 +59,7 @@ pub use access::{
     ADMIN_ACTS_KEPT, AdminAct, Grant, Scope, TokenHash, TokenId, TokenLimits, TokenNames,
     WalletRange,
 };
+pub use ancestors::Ancestor;
 pub use anticipate::{ANTICIPATED_MAX, prefetch, prefetch_whole};
 pub use archive::{Archive, EventOrigin, Mark, MemoryArchive, PendingRead, Query};
 pub use asset::Asset;

@@ -246,6 +246,7 @@ impl Front {
             has_uncounted_closings: _,
             has_uncounted_refunds: _,
             last_event_of_19: _,
+            ancestors: _,
             // Tickets stay genuine on both, and tokens and settings stay in force.
             secret: _,
             grants: _,

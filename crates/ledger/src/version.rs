@@ -111,6 +111,7 @@ impl Books {
         }
         if self.version() < VERSION_20 && to.active >= VERSION_20 {
             self.front.last_event_of_19 = self.last_event();
+            self.recall_ancestor();
         }
         let Stage { accepted, active } = &mut self.front.stage;
         (*accepted, *active) = (to.accepted.max(*accepted), to.active.max(*active));

@@ -45,6 +45,7 @@ impl Versioning {
             stage: announced,
             older_clients: Vec::new(),
             last_event_of_19: books.last_event_of_19(),
+            ancestors: books.ancestors().to_vec(),
         }
     }
 

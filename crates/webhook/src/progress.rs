@@ -28,7 +28,7 @@ struct Saved {
 pub struct Place {
     pub cursor: String,
     /// The cluster's ID.
-    cluster: Option<String>,
+    pub cluster: Option<String>,
     /// The cursor's [number of shards](StreamCursor::shard_count).
     pub shards: Option<u16>,
 }

@@ -9,7 +9,7 @@ use tollgate_gateway::events::{StreamCursor, beginning};
 use tollgate_ledger::{EPOCH_SHIFT, ShardId, ShardMap, Term, WalletId};
 use tollgate_wire::{Cursor, Refusal};
 
-use crate::{explain, progress::Place};
+use crate::{explain, progress::Place, upgrade::ask_status};
 
 /// The cursor that skips what was delivered from `lost` clusters, as far as this one's backup has it.
 pub async fn go_on(
@@ -33,22 +33,43 @@ pub async fn go_on(
     let places = vec![Cursor::default(); if own.is_some() { 1 } else { shards.into() }];
     let mut cursor = StreamCursor::new(&cluster, shards, own.unwrap_or(0), places);
 
-    let read = lost.iter().map(|it| StreamCursor::foreign_places(&it.cursor));
+    let read = lost.iter().map(|it| Some((it, StreamCursor::foreign_places(&it.cursor)?)));
     let lost = read.collect::<Option<Vec<_>>>().context("the cursor in --dir is damaged")?;
     for shard in cursor.covered(all) {
-        let end = client.feed(shard, None, None).await?.cursor;
-        // Only the cluster that took the backup has given its events these numbers. Another one that
-        // was restored from it has not.
-        let is_of_ancestor =
-            |it: &&Cursor| it.term != 0 && (it.term >> EPOCH_SHIFT) + 1 == end.term >> EPOCH_SHIFT;
-        if let Some(place) = lost.iter().filter_map(|it| it.get(&shard)).find(is_of_ancestor) {
-            let event = last_from_backup(client, shard, place.event.min(end.event - 1)).await?;
+        let places =
+            lost.iter().filter_map(|(it, all)| Some((it.cluster.as_deref(), *all.get(&shard)?)));
+        if let Some(event) = last_delivered(client, shard, places.collect()).await? {
             cursor.advance(shard, Cursor { event, ..Cursor::default() });
         } else if shard < shards {
             cursor.advance(shard, beginning(client, shard, wallet).await.map_err(explain)?);
         }
     }
     Ok(cursor)
+}
+
+/// The last of a shard's events that was delivered from an ancestor. Each of the `places` comes with its cluster's ID.
+///
+/// Only an ancestor has given the backup's events these numbers. Another cluster that was restored from it has not.
+async fn last_delivered(
+    client: &Client,
+    shard: ShardId,
+    places: Vec<(Option<&str>, Cursor)>,
+) -> Result<Option<u64>> {
+    let end = client.feed(shard, None, None).await?.cursor;
+    let ancestors = ask_status(client, shard).await?.versions.ancestors;
+    for (id, Cursor { event, term, .. }) in places.into_iter().filter(|(_, it)| it.term != 0) {
+        match ancestors.iter().find(|it| it.epoch == term >> EPOCH_SHIFT) {
+            Some(ancestor) if id.is_none_or(|id| ancestor.may_have_id(id)) => {
+                return Ok(Some(event.min(ancestor.last_event)));
+            }
+            // The backup was from before version 20.
+            None if (term >> EPOCH_SHIFT) + 1 == end.term >> EPOCH_SHIFT => {
+                return last_from_backup(client, shard, event.min(end.event - 1)).await.map(Some);
+            }
+            Some(_) | None => {}
+        }
+    }
+    Ok(None)
 }
 
 /// The last event up to `most` that the backup had. It searches from the top, since old history may be in a store.

@@ -34,6 +34,9 @@ pub struct VersionStatus {
     /// See [`Books::last_event_of_19`](tollgate_ledger::Books::last_event_of_19).
     #[serde(default)]
     pub last_event_of_19: Option<u64>,
+    /// See [`Books::ancestors`](tollgate_ledger::Books::ancestors).
+    #[serde(default)]
+    pub ancestors: Vec<tollgate_ledger::Ancestor>,
 }
 
 impl Default for VersionStatus {
@@ -43,6 +46,7 @@ impl Default for VersionStatus {
             stage: Stage::default(),
             older_clients: Vec::new(),
             last_event_of_19: None,
+            ancestors: Vec::new(),
         }
     }
 }

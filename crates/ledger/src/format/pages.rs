@@ -60,6 +60,7 @@ mod tag {
     pub const DOUBTS: Tag = 28;
     pub const STAGE: Tag = 30;
     pub const LAST_EVENT_OF_19: Tag = 31;
+    pub const ANCESTORS: Tag = 33;
     pub const RESHARDING: Tag = 35;
     pub const FILE_SETTINGS: Tag = 41;
     pub const STORE: Tag = 45;
@@ -193,6 +194,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref has_uncounted_freezes,
         ref has_uncounted_closings,
         ref last_event_of_19,
+        ref ancestors,
         ref has_uncounted_refunds,
         ref known_returns,
         ref resharding,
@@ -229,6 +231,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
     page.put(tag::UNCOUNTED_CLOSINGS, has_uncounted_closings);
     page.put(tag::LAST_EVENT_OF_19, last_event_of_19);
+    page.put(tag::ANCESTORS, ancestors);
     page.put(tag::UNCOUNTED_REFUNDS, has_uncounted_refunds);
     page.put(tag::KNOWN_RETURNS, known_returns);
     page.put(tag::RESHARDING, resharding);
@@ -280,6 +283,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,
         has_uncounted_closings: page.take(tag::UNCOUNTED_CLOSINGS)?,
         last_event_of_19: page.take(tag::LAST_EVENT_OF_19)?,
+        ancestors: page.take(tag::ANCESTORS)?,
         has_uncounted_refunds: page.take(tag::UNCOUNTED_REFUNDS)?,
         known_returns: page.take(tag::KNOWN_RETURNS)?,
         resharding: page.take(tag::RESHARDING)?,

@@ -237,3 +237,18 @@ fn a_doubt_keeps_its_bytes() {
     let ops = vec![tollgate_ledger::Op::Doubt, tollgate_ledger::Op::EndDoubt(true)];
     assert!(Batch { at_ms: 5, ops }.encode().ends_with(&[35, 36, 1]));
 }
+
+#[test]
+fn an_ancestor_keeps_its_bytes_and_waits_for_version_20() {
+    use tollgate_ledger::{Op, Stage, VERSION_20};
+    let mut books = Books::new(0, 1);
+    books.descend_from("a", 2);
+    assert!(books == Books::new(0, 1));
+    let upgrade = Op::Upgrade(Stage { accepted: VERSION_20, active: VERSION_20 });
+    books.apply(&upgrade, 0, &mut MemoryArchive::default()).unwrap();
+    books.descend_from("a", 2);
+    let hash = postcard::to_stdvec(&xxh3_64(b"a")).unwrap();
+    assert!(books.page(0).ends_with(&[&[33, 14, 1, 2, 1][..], &hash, &[0]].concat()));
+    let pages = Vec::from_iter((0..PAGES).map(|it| books.page(it)));
+    assert_eq!(bind(&pages).unwrap().0.ancestors(), books.ancestors());
+}
