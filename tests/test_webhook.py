@@ -375,33 +375,58 @@ def test_a_payment_of_version_20_counts_once_although_the_backup_is_older(
     assert credited(receiver) == 1024 + 3
 
 
-class DeliveredAgain(Exception):
-    pass
+def deliver_until(fleet, amount, receiver, start):
+    webhook = start(receiver.url, "--types=any_credit", "--from-start", **access(fleet.folder))
+    until(lambda: amount in receiver.amounts())
+    webhook.terminate()
+    webhook.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=DeliveredAgain, reason="bug 547")
-def test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered(receiver, start, tmp_path):
-    words = receiver.url, "--types=any_credit", "--from-start"
-    with Fleet(BINARY, tmp_path) as fleet:
+def save_for_restore(fleet, folder):
+    folder.mkdir()
+    fleet.run("backup", str(folder / "backup"))
+    fleet.run("export", str(folder / "export"))
+
+
+@pytest.mark.parametrize("release", [None, LAST_RELEASE], ids=["this release", "the last release"])
+def test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered(
+    release, receiver, start, tmp_path
+):
+    """Bug 547."""
+    with Fleet(build(release) if release else BINARY, tmp_path) as fleet:
         found_alone(fleet, "--shards=1")
-        webhook = start(*words, **access(tmp_path))
         pay_each(fleet, 1)
-        until(lambda: 1 in receiver.amounts())
-        webhook.terminate()
-        webhook.wait()
+        deliver_until(fleet, 1, receiver, start)
         fleet.run("backup", "backup")
         fleet.run("export", "export")
-    (tmp_path / "second").mkdir()
     with restored(tmp_path / "first") as fleet:
-        fleet.run("backup", "../second/backup")
-        fleet.run("export", "../second/export")
+        pay_each(fleet, 2)
+        save_for_restore(fleet, tmp_path / "second")
+    with restored(tmp_path / "second/restored") as fleet:
+        pay_each(fleet, 4)
+        deliver_until(fleet, 4, receiver, start)
+    assert credited(receiver) == 1024 + 7
+    assert receiver.amounts().count(1024) == 1
+
+
+def test_a_cluster_that_was_given_up_is_not_taken_for_an_ancestor(receiver, start, tmp_path):
+    """Bug 625. Two clusters are restored from one backup, and a third from the one that it never read."""
+    with Fleet(BINARY, tmp_path) as fleet:
+        found_alone(fleet, "--shards=1")
+        deliver_until(fleet, 1024, receiver, start)
+        fleet.run("backup", "backup")
+        fleet.run("export", "export")
+    with restored(tmp_path / "given-up") as fleet:
+        pay_each(fleet, 8, 16, 32)
+        deliver_until(fleet, 32, receiver, start)
+    with restored(tmp_path / "kept") as fleet:
+        pay_each(fleet, 1)
+        save_for_restore(fleet, tmp_path / "second")
     with restored(tmp_path / "second/restored") as fleet:
         pay_each(fleet, 2)
-        start(*words, **access(fleet.folder))
-        until(lambda: 2 in receiver.amounts())
-    assert credited(receiver) == 1024 + 3
-    if receiver.amounts().count(1024) > 1:
-        raise DeliveredAgain
+        deliver_until(fleet, 2, receiver, start)
+    assert 1 in receiver.amounts()
+    assert receiver.amounts().count(1024) == 1
 
 
 def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tmp_path):
