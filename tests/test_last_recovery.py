@@ -306,7 +306,7 @@ def test_the_last_run_refuses_all_of_a_group_that_lacks_a_member(tmp_path):
 
 
 def test_a_reused_key_keeps_the_payers_payment_although_that_has_no_end(tmp_path):
-    """Bug 617. The payee's shard has the lost payment's credit, and the payer's only the later debit."""
+    """Bug 617. The payee's shard has a lost payment's credit, and the payer's a later debit."""
     with Fleet(BINARY, tmp_path) as lost:
         lost.found()
         lost.run("wallet", "open", "1-2", "5")

@@ -410,7 +410,7 @@ def test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered(
 
 
 def test_a_cluster_that_was_given_up_is_not_taken_for_an_ancestor(receiver, start, tmp_path):
-    """Bug 625. Two clusters are restored from one backup, and a third from the one that it never read."""
+    """Bug 625. One backup is restored twice, and the webhook reads the wrong cluster."""
     with Fleet(BINARY, tmp_path) as fleet:
         found_alone(fleet, "--shards=1")
         deliver_until(fleet, 1024, receiver, start)
