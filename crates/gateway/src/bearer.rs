@@ -23,8 +23,10 @@ pub fn token_in(authorization: &HeaderValue) -> Option<Token> {
 
 /// The text of the token in an `Authorization` header, without a copy.
 pub fn token_text(authorization: &HeaderValue) -> Option<&str> {
-    let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
-    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then_some(token)
+    const SCHEME: &[u8] = b"bearer ";
+    let (scheme, token) = authorization.as_bytes().split_at_checked(SCHEME.len())?;
+    let is_token = scheme.eq_ignore_ascii_case(SCHEME) && token.len() <= TOKEN_BYTES_MAX;
+    str::from_utf8(token).ok().filter(|token| is_token && token.is_ascii())
 }
 
 /// The ID of that token, or the default ID if there is none.

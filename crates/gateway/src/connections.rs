@@ -47,7 +47,7 @@ pub struct Slot {
     /// Its place among the newcomers, until its first success.
     place: Mutex<Option<OwnedSemaphorePermit>>,
     /// The last token that it has shown.
-    token: Mutex<Option<Token>>,
+    token: Mutex<Option<Arc<Token>>>,
     /// The token that it had shown at its first success.
     owner: OnceLock<TokenId>,
     /// Cancelled when the connection should finish its request and close.
@@ -88,18 +88,18 @@ impl Slot {
         lock(&self.place).is_some()
     }
 
-    /// Notes the `Authorization` header of a request.
-    pub fn note_authorization(&self, authorization: &HeaderValue) {
-        let Some(text) = token_text(authorization) else { return };
-        let mut last = lock(&self.token);
+    /// Notes the `Authorization` header of a request, and gives its token.
+    pub fn note_authorization(&self, authorization: &HeaderValue) -> Option<Arc<Token>> {
+        let (text, mut last) = (token_text(authorization)?, lock(&self.token));
         if last.as_ref().is_none_or(|last| last.expose() != text) {
-            *last = Some(text.into());
+            *last = Some(Arc::new(text.into()));
         }
+        last.clone()
     }
 
     /// The last token that it has shown.
     pub fn token(&self) -> Option<Token> {
-        lock(&self.token).clone()
+        lock(&self.token).as_deref().cloned()
     }
 
     /// Whose share its streams of HTTP/2 take. Their own tokens have not been checked yet.

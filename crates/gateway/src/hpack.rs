@@ -23,7 +23,8 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
+use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{forward::forward_writes, read_quota::BYTES_PER_POLL};
@@ -61,7 +62,7 @@ pub struct Rewritten<S> {
     protocol: Protocol,
     /// What has been read and is not yet whole, or has not had its turn.
     input: BytesMut,
-    output: Bytes,
+    output: BytesMut,
     table: Table,
     /// How much the rewriting has added since it last made the task yield.
     added_bytes: usize,
@@ -80,39 +81,46 @@ impl<S> Rewritten<S> {
             socket,
             protocol: Protocol::Unknown,
             input: BytesMut::new(),
-            output: Bytes::new(),
+            output: BytesMut::new(),
             table: Table::default(),
             added_bytes: 0,
         }
     }
 
-    /// Takes what can be passed on from the input, unless more must be read first.
-    fn take_output(&mut self) -> Option<Bytes> {
-        if self.protocol == Protocol::Http2 {
-            return self.take_frames();
+    /// Moves what can be passed on from the input to the output.
+    fn rewrite(&mut self) {
+        if self.protocol == Protocol::Unknown {
+            self.take_preface();
         }
-        if self.input.starts_with(PREFACE) {
-            self.protocol = Protocol::Http2;
-            return Some(self.input.split_to(PREFACE.len()).freeze());
-        }
-        if PREFACE.starts_with(&self.input) {
-            return None;
-        }
-        self.protocol = Protocol::Http1;
-        Some(std::mem::take(&mut self.input).freeze())
+        self.output.reserve(2 * self.input.len().min(BYTES_PER_POLL));
+        while self.protocol == Protocol::Http2
+            && self.added_bytes < BYTES_PER_POLL
+            && self.take_frames().is_some()
+        {}
     }
 
-    /// Takes one frame, or all those of a header block.
-    fn take_frames(&mut self) -> Option<Bytes> {
-        let (mut rest, mut frames) = (&self.input[..], Vec::<Frame>::new());
-        while frames.last().is_none_or(|frame| frame.flags & END_HEADERS == 0) {
+    fn take_preface(&mut self) {
+        if self.input.starts_with(PREFACE) {
+            self.protocol = Protocol::Http2;
+            self.output.extend_from_slice(PREFACE);
+            self.input.advance(PREFACE.len());
+        } else if !PREFACE.starts_with(&self.input) {
+            self.protocol = Protocol::Http1;
+            self.output = std::mem::take(&mut self.input);
+        }
+    }
+
+    /// Takes one frame, or all those of a header block, unless more must be read first.
+    fn take_frames(&mut self) -> Option<()> {
+        let (mut rest, mut frames) = (&self.input[..], SmallVec::<[Frame; 1]>::new());
+        let refused = loop {
             let header = rest.split_off(..FRAME_HEADER_BYTES)?;
             let mut fields = header;
             let (length, kind) = (fields.get_uint(3) as usize, fields.get_u8());
             let (flags, stream) = (fields.get_u8(), fields.get_u32() & (u32::MAX >> 1));
             if length > FRAME_BYTES_MAX {
                 // The library refuses it on its length alone.
-                return Some(self.fail(Bytes::copy_from_slice(header)));
+                break Some(header);
             }
             let is_legal = match frames.first() {
                 // The library would decode the block of a promise before it refused that.
@@ -120,27 +128,44 @@ impl<S> Rewritten<S> {
                 Some(first) => kind == CONTINUATION && stream == first.stream,
             };
             if !is_legal || frames.len() == BLOCK_FRAMES_MAX {
-                return Some(self.fail(ILLEGAL_FRAME.into()));
+                break Some(ILLEGAL_FRAME);
             }
             let payload = rest.split_off(..length)?;
             if frames.is_empty() && kind != HEADERS {
-                return Some(self.input.split_to(FRAME_HEADER_BYTES + length).freeze());
+                self.output.extend_from_slice(&self.input[..FRAME_HEADER_BYTES + length]);
+                break None;
             }
             frames.push(Frame { flags, stream, payload });
-        }
-        let taken = self.input.len() - rest.len();
-        let Some(rewritten) = rewrite_frames(&mut self.table, &frames) else {
-            return Some(self.fail(ILLEGAL_FRAME.into()));
+            if flags & END_HEADERS != 0 {
+                let (taken, before) = (self.input.len() - rest.len(), self.output.len());
+                let rewritten = rewrite_frames(&mut self.table, &frames, &mut self.output);
+                self.added_bytes += (self.output.len() - before).saturating_sub(taken);
+                break rewritten.is_none().then_some(ILLEGAL_FRAME);
+            }
         };
+        // The library reads no more after a frame that it refuses.
+        let taken = self.input.len() - if refused.is_some() { 0 } else { rest.len() };
+        self.output.extend_from_slice(refused.unwrap_or_default());
+        drop(frames);
         self.input.advance(taken);
-        self.added_bytes += rewritten.len().saturating_sub(taken);
-        Some(rewritten.into())
+        Some(())
     }
+}
 
-    /// Drops the input for a frame after which the library reads no more.
-    fn fail(&mut self, frame: Bytes) -> Bytes {
-        self.input.clear();
-        frame
+impl<S: AsyncRead + Unpin> Rewritten<S> {
+    /// Reads until it knows which version the caller speaks.
+    pub fn poll_is_http2(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<bool>> {
+        let mut space = [0; PREFACE.len()];
+        while self.protocol == Protocol::Unknown {
+            let mut space = ReadBuf::new(&mut space);
+            ready!(Pin::new(&mut self.socket).poll_read(cx, &mut space))?;
+            if space.filled().is_empty() {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            self.input.extend_from_slice(space.filled());
+            self.take_preface();
+        }
+        Poll::Ready(Ok(self.protocol == Protocol::Http2))
     }
 }
 
@@ -152,7 +177,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Rewritten<S> {
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         while this.output.is_empty() {
-            this.output = Bytes::new();
+            // An idle connection keeps no buffer here.
+            this.output = BytesMut::new();
             if this.protocol == Protocol::Http1 {
                 return Pin::new(&mut this.socket).poll_read(cx, buffer);
             }
@@ -162,12 +188,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for Rewritten<S> {
                 cx.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            if let Some(output) = this.take_output() {
-                this.output = output;
+            this.rewrite();
+            if !this.output.is_empty() {
                 break;
             }
+            this.output = BytesMut::new();
             if this.input.is_empty() {
-                // An idle connection keeps no buffer here.
                 this.input = BytesMut::new();
             }
             let before = buffer.filled().len();
@@ -201,8 +227,8 @@ struct Frame<'a> {
     payload: &'a [u8],
 }
 
-/// Gives the frames that stand for those of one header block, or nothing if that is illegal.
-fn rewrite_frames(table: &mut Table, frames: &[Frame]) -> Option<Vec<u8>> {
+/// Appends the frames that stand for those of one header block, or nothing if that is illegal.
+fn rewrite_frames(table: &mut Table, frames: &[Frame], output: &mut BytesMut) -> Option<()> {
     let Frame { flags, stream, mut payload } = frames[0];
     if flags & PADDED != 0 {
         let padding = usize::from(*payload.split_off_first()?);
@@ -225,15 +251,16 @@ fn rewrite_frames(table: &mut Table, frames: &[Frame]) -> Option<Vec<u8>> {
     }
 
     let (mut kind, mut flags) = (HEADERS, flags & !(PADDED | PRIORITY | END_HEADERS));
-    let (mut rest, mut output) = (&payloads[..], Vec::with_capacity(payloads.len() + 64));
+    let mut rest = &payloads[..];
     loop {
         let payload = rest.split_off(..rest.len().min(FRAME_BYTES_MAX))?;
-        output.put_uint(payload.len() as u64, 3);
-        output.extend([kind, if rest.is_empty() { flags | END_HEADERS } else { flags }]);
-        output.put_u32(stream);
-        output.extend(payload);
+        let [_, _, high, low] = (payload.len() as u32).to_be_bytes();
+        let [a, b, c, d] = stream.to_be_bytes();
+        let ends = if rest.is_empty() { END_HEADERS } else { 0 };
+        output.extend_from_slice(&[0, high, low, kind, flags | ends, a, b, c, d]);
+        output.extend_from_slice(payload);
         if rest.is_empty() {
-            return Some(output);
+            return Some(());
         }
         (kind, flags) = (CONTINUATION, 0);
     }

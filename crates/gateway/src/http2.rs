@@ -2,7 +2,7 @@
 //!
 //! With HTTP/1.1 each request takes a connection. That bounds the requests in flight, makes a caller
 //! pay for abandoning one, and lets TCP notice a caller that reads nothing. HTTP/2 has none of this,
-//! and `hyper` limits only the streams of each single connection. So here:
+//! and the library limits only the streams of each single connection. So here:
 //!
 //! - A connection always has a place for one stream. Each further one takes a place that all
 //!   connections share, until its answer has been written. Without one it is refused.
@@ -11,26 +11,20 @@
 //! - A connection that abandons many more requests than it waits for is closed ("rapid reset").
 //! - So is one that is idle, or that uses flow control to read next to nothing of any one answer.
 
+pub mod serving;
 #[cfg(test)]
 mod tests;
 
 use std::{
     pin::Pin,
-    sync::{
-        Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll},
 };
 
 use axum::body::{Body, HttpBody};
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
-use futures::FutureExt;
-use hyper::{
-    body::{Frame, SizeHint},
-    rt::Executor,
-};
+use hyper::body::{Frame, SizeHint};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep_until},
@@ -105,34 +99,6 @@ enum Place {
     Checking {
         _permit: OwnedSemaphorePermit,
     },
-}
-
-/// Gives each stream of one connection a task, unless it has been refused. A request can be 12 bytes
-/// and a task is kilobytes, and all connections that are ready are read before any new task runs.
-#[derive(Clone, Default)]
-pub struct Spawner {
-    is_refused: Arc<AtomicBool>,
-}
-
-impl Spawner {
-    /// Says whether the stream that `hyper` is about to hand over has been refused.
-    pub fn set_refused(&self, is_refused: bool) {
-        self.is_refused.store(is_refused, Relaxed);
-    }
-}
-
-impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Spawner {
-    fn execute(&self, stream: F) {
-        if !self.is_refused.load(Relaxed) {
-            tokio::spawn(stream);
-            return;
-        }
-        // A refusal is only queued, so it has nothing to wait for.
-        let mut refusal = Box::pin(stream);
-        if refusal.as_mut().now_or_never().is_none() {
-            tokio::spawn(refusal);
-        }
-    }
 }
 
 /// The streams of one connection.
@@ -333,8 +299,9 @@ impl HttpBody for AnswerBody {
     }
 }
 
-/// Part of an answer. `hyper` takes it before the caller has room for it, so only its reading and
+/// Part of an answer. The library takes it before the caller has room for it, so only its reading and
 /// its drop show what has been written.
+#[derive(Default)]
 pub struct Chunk {
     bytes: Bytes,
     stream: Option<Arc<Stream>>,

@@ -16,9 +16,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::Either::{Left, Right},
+};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tollgate_ledger::Scope;
 use tollgate_wire::Token;
 use tower_service::Service;
@@ -32,6 +34,7 @@ use crate::{
     limits::SMALL_BODY_BYTES,
     listener::Handler,
     origin,
+    request_body::RequestBody,
     request_id::Traced,
     route_class::RouteClass,
     routes::{transfers, wallets},
@@ -67,12 +70,10 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
 }
 
 impl Handler for Middleware {
-    fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response> {
-        let (parts, body) = request.into_parts();
-        let (is_read, is_head) = (parts.method.is_safe(), parts.method == Method::HEAD);
-        let traced = Traced::of(&parts);
-        // Boxed, because a future keeps room for each of its copies for as long as the answer takes.
-        self.answer(Box::new(parts), body).map(move |answer| {
+    fn handle(&self, request: Box<Request<RequestBody>>) -> impl Future<Output = Response> {
+        let (is_read, is_head) = (request.method().is_safe(), request.method() == Method::HEAD);
+        let traced = Traced::of(&request);
+        self.answer(request).map(move |answer| {
             let mut response = self.finish(answer, is_read, is_head);
             if let Some(traced) = traced {
                 traced.finish(&self.gateway.request_log, &mut response);
@@ -96,20 +97,48 @@ impl Handler for Middleware {
 }
 
 impl Middleware {
-    async fn answer(&self, parts: Box<Parts>, body: Incoming) -> Result<Response, Problem> {
-        let body = self.admit(&parts, body).await.map_err(|why| turned_away(&parts.method, why))?;
+    /// Hundreds of these wait at a time, so each keeps as little as it can, and boxes what is rare.
+    async fn answer(&self, mut request: Box<Request<RequestBody>>) -> Result<Response, Problem> {
+        match request.body_mut().take_if_here() {
+            Some(bytes) => self.begin_small(request.into_parts().0, bytes)?.await,
+            None => Box::pin(self.answer_when_read(*request)).await,
+        }
+    }
+
+    fn begin_small(
+        &self,
+        parts: Parts,
+        bytes: Bytes,
+    ) -> Result<impl Future<Output = Result<Response, Problem>>, Problem> {
+        let checked = self.check_origin(&parts).and_then(|()| self.contract.check(&parts, &bytes));
+        checked.map_err(|why| turned_away(&parts.method, why))?;
+        self.begin(parts, Charged { bytes, charge: None })
+    }
+
+    async fn answer_when_read(&self, request: Request<RequestBody>) -> Result<Response, Problem> {
+        let (parts, body) = request.into_parts();
+        let admitted = self.admit(&parts, body).await;
+        let Charged { bytes, charge } = admitted.map_err(|why| turned_away(&parts.method, why))?;
+        self.begin(parts, Charged { bytes: bytes.into(), charge })?.await
+    }
+
+    fn begin(
+        &self,
+        parts: Parts,
+        mut body: Charged<Bytes>,
+    ) -> Result<impl Future<Output = Result<Response, Problem>>, Problem> {
         if parts.method == Method::POST && parts.uri.path() == transfers::PAYMENT_PATH {
             // The router would come to the same function, through several boxes and copies.
-            let paid = transfers::pay(&self.gateway, &parts, Raw::decode(body.bytes.into())?)?;
-            drop(parts);
-            return paid.await;
+            return Ok(Left(transfers::pay(&self.gateway, &parts, Raw::decode(body.bytes)?)?));
         }
         if let Some(wallet) = wallets::plainly_read(&parts) {
-            let balance = wallets::read(&self.gateway, &parts, wallet)?;
-            drop((parts, body));
-            return balance.await;
+            return Ok(Right(Left(wallets::read(&self.gateway, &parts, wallet)?)));
         }
-        Box::pin(self.route(*parts, body)).await
+        if body.charge.is_none() {
+            // It would keep the whole buffer in which it arrived.
+            body.bytes = Bytes::copy_from_slice(&body.bytes);
+        }
+        Ok(Right(Right(Box::pin(self.route(parts, body)))))
     }
 
     fn finish(&self, answer: Result<Response, Problem>, is_read: bool, is_head: bool) -> Response {
@@ -129,7 +158,7 @@ impl Middleware {
         response
     }
 
-    async fn route(&self, parts: Parts, body: Charged<Vec<u8>>) -> Result<Response, Problem> {
+    async fn route(&self, parts: Parts, body: Charged<Bytes>) -> Result<Response, Problem> {
         let effect = (!parts.method.is_safe()).then_some(Effect::Unknown);
         let budget = self.budget_for_answer(&parts);
         let authorization = parts.headers.get(AUTHORIZATION).cloned();
@@ -153,7 +182,11 @@ impl Middleware {
         }
     }
 
-    async fn admit(&self, parts: &Parts, mut body: Incoming) -> Result<Charged<Vec<u8>>, Problem> {
+    async fn admit(
+        &self,
+        parts: &Parts,
+        mut body: RequestBody,
+    ) -> Result<Charged<Vec<u8>>, Problem> {
         let reading = async {
             let admitted = self.read(parts, &mut body).await;
             // Closing on unread bytes resets the connection, and the client never sees why.
@@ -164,7 +197,11 @@ impl Middleware {
         tokio::time::timeout(BODY_TIME_MAX, reading).await.map_err(late)?
     }
 
-    async fn read(&self, parts: &Parts, body: &mut Incoming) -> Result<Charged<Vec<u8>>, Problem> {
+    async fn read(
+        &self,
+        parts: &Parts,
+        body: &mut RequestBody,
+    ) -> Result<Charged<Vec<u8>>, Problem> {
         self.check_origin(parts)?;
         let Shared { client, known_tokens, budgets, .. } = &*self.gateway.shared;
         let mut read = Charged::<Vec<u8>>::default();

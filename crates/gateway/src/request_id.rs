@@ -10,7 +10,7 @@ use std::{
 };
 
 use axum::{
-    http::{HeaderName, HeaderValue, Method, Uri, request::Parts},
+    http::{HeaderName, HeaderValue, Method, Request, Uri},
     response::Response,
 };
 
@@ -48,12 +48,12 @@ struct Quota {
 
 impl Traced {
     /// Boxed, so that a request without an ID does not carry the room for it.
-    pub fn of(head: &Parts) -> Option<Box<Self>> {
+    pub fn of<B>(request: &Request<B>) -> Option<Box<Self>> {
         let is_text = |id: &&HeaderValue| id.len() <= TEXT_BYTES_MAX && id.to_str().is_ok();
-        let id = |name| head.headers.get(name).filter(is_text).cloned();
+        let id = |name| request.headers().get(name).filter(is_text).cloned();
         let (request_id, traceparent) = (id(REQUEST_ID), id(TRACEPARENT));
         (request_id.is_some() || traceparent.is_some()).then(|| {
-            let (method, uri) = (head.method.clone(), head.uri.clone());
+            let (method, uri) = (request.method().clone(), request.uri().clone());
             Box::new(Self { request_id, traceparent, method, uri, arrived: Instant::now() })
         })
     }
