@@ -1,6 +1,7 @@
 //! The library must see the requests that were sent, and index none of their pseudo-headers.
 
 use axum::http::{HeaderValue, Request};
+use bytes::Bytes;
 use futures::FutureExt;
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex, join, sink};

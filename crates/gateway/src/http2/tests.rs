@@ -10,12 +10,12 @@ use axum::{
     http::{Request, StatusCode},
     response::{IntoResponse, Response},
 };
+use futures::FutureExt;
 use h2::{
     Reason,
     client::{Builder, ResponseFuture, SendRequest},
 };
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex},
     task::JoinHandle,
@@ -30,6 +30,7 @@ use crate::{
     listener::{Endpoint, Handler},
     newcomers::{DOWNLOADS_MAX, NEWCOMERS_MAX, TURN},
     read_quota::with_quota,
+    request_body::RequestBody,
 };
 
 const CONNECTIONS_MAX: usize = 8;
@@ -41,7 +42,7 @@ const SECOND: Duration = Duration::from_secs(1);
 struct Routes(AtomicUsize, Mutex<Vec<Token>>);
 
 impl Handler for Routes {
-    async fn handle(&self, request: Request<Incoming>) -> Response {
+    async fn handle(&self, request: Box<Request<RequestBody>>) -> Response {
         self.0.fetch_add(1, Relaxed);
         match request.uri().path() {
             "/v1/ok" | "/healthz" => "ok".into_response(),
