@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, PoisonError, RwLock,
-        atomic::{AtomicU16, Ordering},
+        atomic::{AtomicU16, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -67,6 +67,8 @@ pub(crate) struct Dialer {
     cluster: RwLock<Arc<Cluster>>,
     /// How many that file has, for those who ask with every request.
     shards: AtomicU16,
+    /// Where that file is in memory. To read this writes to no cache line that threads share.
+    address: AtomicUsize,
     pub forks: KnownForks,
     ca: Option<CaFile>,
     /// Signalled while a shard answers at none of its addresses.
@@ -76,6 +78,7 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub fn new(cluster: Cluster, ca: Option<CaFile>) -> Result<Self, Error> {
+        let cluster = Arc::new(cluster);
         match (&cluster.root_token_hash, &ca) {
             (Some(_), None) => Err(Error::config("this cluster has TLS; give its ca.pem")),
             // Or whoever could forge a cluster file would be sent the token in the clear.
@@ -84,7 +87,8 @@ impl Dialer {
                 sightings: Sightings::new(Cluster::SHARDS_MAX as u16),
                 shards: cluster.shard_count().into(),
                 forks: KnownForks::default(),
-                cluster: RwLock::new(Arc::new(cluster)),
+                address: Arc::as_ptr(&cluster).addr().into(),
+                cluster: RwLock::new(cluster),
                 ca,
                 lost: watch::Sender::new(()),
             }),
@@ -93,6 +97,10 @@ impl Dialer {
 
     pub fn cluster(&self) -> Arc<Cluster> {
         self.cluster.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn has(&self, cluster: &Arc<Cluster>) -> bool {
+        self.address.load(Ordering::Acquire) == Arc::as_ptr(cluster).addr()
     }
 
     pub fn shard_map(&self) -> ShardMap {
@@ -110,6 +118,7 @@ impl Dialer {
             let merged = ours.merged(theirs);
             if merged != **ours {
                 *ours = Arc::new(merged);
+                self.address.store(Arc::as_ptr(&ours).addr(), Ordering::Release);
                 self.shards.store(ours.shard_count(), Ordering::Release);
             }
         }

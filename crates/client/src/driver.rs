@@ -14,6 +14,7 @@ use tollgate_wire::Reply;
 
 use crate::{
     Collector, Error, ErrorKind, Handle, Listener, News, Options, Pipeline, Progress, Slots,
+    dial::Dialer,
     router::{Order, Tag},
     shard::{Standing, Standings},
 };
@@ -91,6 +92,7 @@ struct Inbox {
 pub(crate) struct Driver {
     inbox: Arc<Mutex<Inbox>>,
     standings: Arc<Standings>,
+    pub dialer: Arc<Dialer>,
     /// Closes when the task is gone.
     pub life: watch::Receiver<()>,
     pub options: Options,
@@ -100,9 +102,9 @@ impl Driver {
     pub fn spawn(pipeline: Pipeline, options: &Options) -> Self {
         let (standings, inbox) = (pipeline.standings(), Arc::<Mutex<Inbox>>::default());
         let waiters = Waiters { by_tag: Slots::default(), follow_until: options.follow_until };
-        let (_life, life) = watch::channel(());
+        let ((_life, life), dialer) = (watch::channel(()), pipeline.dialer());
         tokio::spawn(Task { inbox: inbox.clone(), orders: Vec::new(), pipeline, waiters, _life });
-        Self { inbox, standings, life, options: options.clone() }
+        Self { inbox, standings, dialer, life, options: options.clone() }
     }
 
     pub fn standing(&self, shard: ShardId) -> Option<&watch::Sender<Standing>> {

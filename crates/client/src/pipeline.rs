@@ -270,10 +270,10 @@ impl Pipeline {
     /// Takes up a new cluster file. A replica that has been replaced may not know it, and go on answering pings
     /// for its seat, so it is left.
     fn follow_cluster(&mut self, now: Instant) {
-        let before = mem::replace(&mut self.cluster, self.dialer.cluster());
-        if Arc::ptr_eq(&before, &self.cluster) {
+        if self.dialer.has(&self.cluster) {
             return;
         }
+        let before = mem::replace(&mut self.cluster, self.dialer.cluster());
         if !self.pool.is_for(&self.cluster) {
             self.pool = Pool::new(&self.dialer, &self.cluster, self.options.write_gap);
             self.make_shards(now);

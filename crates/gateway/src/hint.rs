@@ -57,18 +57,20 @@ impl Asking<'_> {
     }
 
     fn hint(&self, client: &Client) -> Option<HeaderValue> {
-        let cluster = Some(client.cluster()).filter(|it| it.shard_map() == client.shard_map())?;
         let shard = self.shard;
         let leader =
             client.leader(shard).filter(|_| client.leaders_lost(shard) == self.leaders_lost)?;
         let mut given = lock(self.given);
-        given.take_if(|it| it.leader != leader || !Arc::ptr_eq(&it.cluster, &cluster));
+        given.take_if(|it| it.leader != leader || !client.has_cluster(&it.cluster));
         if given.is_none() {
+            let cluster =
+                Some(client.cluster()).filter(|it| it.shard_map() == client.shard_map())?;
             let (gateway, shards) = (&cluster.machine_of(leader)?.gateway(), cluster.shard_count());
             let value = Hint { gateway, shard, shards }.to_string().try_into().ok()?;
             *given = Some(Given { cluster, leader, value });
         }
-        given.as_ref().map(|it| it.value.clone())
+        let given = given.as_ref().filter(|it| it.cluster.shard_map() == client.shard_map());
+        given.map(|it| it.value.clone())
     }
 }
 

@@ -3,7 +3,7 @@
 mod replicas;
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -25,6 +25,8 @@ type Label<T> = [(&'static str, T); 1];
 /// What the gateway counts itself.
 pub struct Meters {
     latency: Family<Label<&'static str>, Histogram>,
+    /// Its members, so that a transfer need not take the lock of the family.
+    by_tier: [OnceLock<Histogram>; Tier::ALL.len()],
     problems: Family<Label<String>, Counter>,
 }
 
@@ -51,11 +53,12 @@ fn bounds_s() -> impl Iterator<Item = f64> {
 impl Meters {
     pub fn new() -> Self {
         let latency = Family::<_, Histogram>::new_with_constructor(|| Histogram::new(bounds_s()));
-        Self { latency, problems: Family::default() }
+        Self { latency, by_tier: Default::default(), problems: Family::default() }
     }
 
     pub fn time_transfer(&self, asked: Tier, took: Duration) {
-        self.latency.get_or_create(&[("tier", asked.name())]).observe(took.as_secs_f64());
+        let member = || self.latency.get_or_create(&[("tier", asked.name())]).clone();
+        self.by_tier[asked as usize].get_or_init(member).observe(took.as_secs_f64());
     }
 
     pub fn count_problem(&self, code: Code) {
