@@ -15,8 +15,8 @@ use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
 
 /// The most requests that wait on one thread's own connections. A thread that is fully busy has so
-/// many only if answers take 10 ms.
-const OWN_REQUESTS_MAX: usize = 640;
+/// many only if answers take 20 ms, which is a safe payment's budget.
+const OWN_REQUESTS_MAX: usize = 2_048;
 
 /// Starts a thread that runs tasks until `ended`.
 pub fn start(ended: &CancellationToken) -> io::Result<Handle> {
