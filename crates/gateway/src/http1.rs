@@ -8,7 +8,6 @@ use std::{
 };
 
 use axum::http::{Request, Response};
-use futures::FutureExt;
 use hyper::{body::Incoming, server::conn::http1::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,7 +24,8 @@ pub async fn serve<F: Future<Output = Response<AnswerBody>>>(
     is_finishing: &AtomicBool,
     answer: impl Fn(Request<Incoming>) -> F,
 ) {
-    let service = service_fn(|request| answer(request).map(Ok::<_, Infallible>));
+    // The body has been read by the time that this future is first polled.
+    let service = service_fn(async |request| Ok::<_, Infallible>(answer(request).await));
     let connection = Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIME_MAX)

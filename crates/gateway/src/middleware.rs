@@ -3,7 +3,7 @@
 //! A body is charged as it arrives, so announcing a large one and never sending it reserves nothing.
 //! An answer is charged until it has been written, so never reading one costs no more than that.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -98,10 +98,16 @@ impl Handler for Middleware {
 
 impl Middleware {
     /// Hundreds of these wait at a time, so each keeps as little as it can, and boxes what is rare.
-    async fn answer(&self, mut request: Box<Request<RequestBody>>) -> Result<Response, Problem> {
-        match request.body_mut().take_if_here() {
-            Some(bytes) => self.begin_small(request.into_parts().0, bytes)?.await,
-            None => Box::pin(self.answer_when_read(*request)).await,
+    fn answer(
+        &self,
+        mut request: Box<Request<RequestBody>>,
+    ) -> impl Future<Output = Result<Response, Problem>> {
+        let Some(bytes) = request.body_mut().take_if_here() else {
+            return Right(self.answer_when_read(*request).boxed());
+        };
+        match self.begin_small(request.into_parts().0, bytes) {
+            Ok(begun) => Left(begun),
+            Err(problem) => Right(ready(Err(problem)).boxed()),
         }
     }
 
