@@ -37,7 +37,9 @@ const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 /// How long one of a name's addresses is tried alone, before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(100);
 
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {
+/// A stream of bytes over TCP.
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {
+    /// The socket beneath it.
     fn tcp(&self) -> &TcpStream;
 }
 
@@ -54,7 +56,7 @@ impl Duplex for TlsStream<TcpStream> {
 }
 
 /// A socket, with TLS or without.
-pub(crate) type Transport = Box<dyn Duplex>;
+pub type Transport = Box<dyn Duplex>;
 
 /// A replica, and the cluster file whose address for it is to be used.
 #[derive(Clone)]

@@ -130,7 +130,8 @@ async fn measure(
     accounts: &Arc<Accounts>,
     setup: Setup,
 ) -> Result<RunResult> {
-    let Plan { population, traffic, saboteur, description } = plan;
+    let Plan { population, traffic, saboteur, description, peak_per_s } = plan;
+    let context = &LoadContext { peak_per_s, ..context.clone() };
     let openings: Vec<_> =
         population.shared().into_iter().map(|id| (id, accounts.expected(id))).collect();
     let scoring: &Scoring = &description.scoring;

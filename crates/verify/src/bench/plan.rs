@@ -31,6 +31,8 @@ pub struct Plan {
     pub population: Arc<dyn Population>,
     pub traffic: Vec<Box<dyn Traffic>>,
     pub saboteur: Saboteur,
+    /// The most requests a second that this part sends.
+    pub peak_per_s: f64,
 }
 
 impl Plan {
@@ -74,6 +76,7 @@ impl Plan {
             traffic: Interleaved::deal((0..streams).map(workload).collect(), threads),
             population: Arc::new(grid),
             saboteur: Saboteur::default(),
+            peak_per_s: peak / f64::from(parts),
             description: Description {
                 seeds: vec![seed],
                 burst_us: Some(burst_us.start - warmup_us..burst_us.end - warmup_us)
@@ -112,6 +115,7 @@ impl Plan {
         let population = Listed::new(funding, funding_key, named).sharing(&moved_by_others);
         Ok(Self {
             description,
+            peak_per_s: rate,
             saboteur: Saboteur::new(
                 &gateways(args, &context.client.cluster())[0],
                 context,

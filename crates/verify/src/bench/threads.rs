@@ -21,8 +21,8 @@ const CONNECTIONS_PER_WRITER: usize = 4;
 
 /// The requests a second for one thread over HTTP/1.1, where each is a write, and over HTTP/2.
 /// A thread that has more is late with the answers, which then look like the gateway's fault.
-const HTTP1_RATE_PER_THREAD: f64 = 8_000.0;
-const HTTP2_RATE_PER_THREAD: f64 = 24_000.0;
+const HTTP1_RATE_PER_THREAD: f64 = 30_000.0;
+const HTTP2_RATE_PER_THREAD: f64 = 120_000.0;
 
 /// As few as are punctual, because each thread has its own connections, and so its own packets.
 pub async fn threads(args: &Args, context: &LoadContext, rate: f64) -> Result<usize> {

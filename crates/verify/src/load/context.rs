@@ -47,6 +47,8 @@ pub struct LoadContext {
     pub tick_us: u64,
     /// How many lanes share the gateways.
     pub lanes: usize,
+    /// The most requests a second that they will send together, if that is known.
+    pub peak_per_s: f64,
     pub clock: Clock,
     pub recorder: Recorder,
 }
@@ -65,6 +67,7 @@ impl LoadContext {
             follows_hints: true,
             tick_us: Self::TICK_US,
             lanes: 1,
+            peak_per_s: 0.0,
             clock,
             recorder,
         }

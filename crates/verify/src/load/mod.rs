@@ -8,8 +8,6 @@
 mod accounts;
 mod bounds;
 mod context;
-mod follow_ups;
-mod gateways;
 mod grid;
 mod http;
 mod interleaved;
@@ -17,7 +15,6 @@ mod lane;
 mod latencies;
 mod native;
 mod pacer;
-mod pool;
 mod rest;
 mod schedule;
 mod script;
@@ -205,7 +202,7 @@ impl Load {
                 let undisturbed = tollgate_wire::cores::undisturbed();
                 undisturbed.inspect(|cores| tollgate_wire::cores::keep_to(cores));
                 let mut via = Via::new(&context, traffic.needs_other_client())?;
-                let _ = tokio::time::timeout(CONNECT_MAX, via.connect()).await;
+                via.connect().await;
                 drop(connecting);
                 start.changed().await?;
                 let start_us = *start.borrow();

@@ -1,6 +1,6 @@
 //! The `wallet` mix against a toy ledger that tells one kind of lie.
 
-use std::sync::Mutex;
+use std::{sync::Mutex, task::Poll};
 
 use foldhash::HashMap;
 use tokio::{
@@ -38,7 +38,7 @@ enum Lie {
 }
 
 #[derive(Default)]
-struct Toy {
+pub struct Toy {
     lie: Lie,
     /// Each wallet's balance, and the one before it.
     balances: HashMap<WalletId, (u64, u64)>,
@@ -112,7 +112,7 @@ async fn serve(mut socket: TcpStream, toy: Arc<Mutex<Toy>>) -> std::io::Result<(
     Ok(())
 }
 
-async fn cluster(toy: &Arc<Mutex<Toy>>) -> Cluster {
+pub async fn cluster(toy: &Arc<Mutex<Toy>>) -> Cluster {
     let mut shards = Vec::new();
     for _ in 0..SHARDS {
         let (listener, toy) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), toy.clone());
@@ -253,10 +253,16 @@ async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
     };
     context.recorder.record(|| Record::Header(Header::new(SHARDS, &Settings::default(), false)));
     context.recorder.record(|| Record::Sent(sent.clone()));
-    let (via, mut news) = http::Http::new(&context).unwrap();
+    let (mut via, mut news) = (http::Http::new(&context).unwrap(), Vec::new());
     via.connect().await;
     via.send(0, sent);
-    news.recv().await.unwrap();
+    let heard = std::future::poll_fn(|cx| {
+        via.receive(cx, &mut news);
+        via.flush(cx, &mut news);
+        if news.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    });
+    heard.await;
+    drop(via);
 
     for (outcome, ticket_term) in [(Stage::Tentative.into(), Some(1)), (Outcome::SUPERSEDED, None)]
     {

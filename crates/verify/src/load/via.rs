@@ -1,15 +1,15 @@
 //! The two ways to send a transfer or a read, and one form for what comes back by either.
 
-use std::task::{Context, Poll};
+use std::task::Context;
 
 use anyhow::Result;
 use smol_str::SmolStr;
-use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tollgate_client::{self as client, Effect, ErrorKind};
 use tollgate_ledger::{Status, WalletId};
 use tollgate_wire::{Answer, Balance, Refusal};
 
-use super::{LoadContext, http::Http, native::Native};
+use super::{CONNECT_MAX, LoadContext, http::Http, native::Native};
 use crate::history::{Failed, Sent, Told};
 
 /// What was heard of the request in a slot. The lane fills in a call's number.
@@ -34,7 +34,7 @@ impl LoadEvent {
 pub enum Via {
     Native(Native),
     /// The gateways are then the ledger's clients, so the lane has no other client.
-    Http(Http, mpsc::UnboundedReceiver<LoadEvent>),
+    Http(Box<Http>),
 }
 
 impl Via {
@@ -42,14 +42,14 @@ impl Via {
         if context.gateways.is_empty() {
             return Native::new(context, needs_other_client).map(Self::Native);
         }
-        Http::new(context).map(|(http, news)| Self::Http(http, news))
+        Http::new(context).map(|http| Self::Http(http.into()))
     }
 
     /// Opens its connections, so that no transfer has to wait for a handshake.
     pub async fn connect(&mut self) {
         match self {
-            Self::Native(native) => native.connect().await,
-            Self::Http(http, _) => http.connect().await,
+            Self::Native(native) => _ = timeout(CONNECT_MAX, native.connect()).await,
+            Self::Http(http) => http.connect().await,
         }
     }
 
@@ -57,7 +57,7 @@ impl Via {
     pub fn send(&mut self, slot: usize, sent: Sent, from_other_client: bool) {
         match self {
             Self::Native(native) => native.send(slot, sent, from_other_client),
-            Self::Http(http, _) => http.send(slot, sent),
+            Self::Http(http) => http.send(slot, sent),
         }
     }
 
@@ -65,7 +65,7 @@ impl Via {
     pub fn read(&mut self, slot: usize, wallet: WalletId) {
         match self {
             Self::Native(native) => native.read(slot, wallet),
-            Self::Http(http, _) => http.read(slot, wallet),
+            Self::Http(http) => http.read(slot, wallet),
         }
     }
 
@@ -73,9 +73,7 @@ impl Via {
     pub fn receive(&mut self, cx: &mut Context<'_>, news: &mut Vec<LoadEvent>) {
         match self {
             Self::Native(native) => _ = native.receive(cx, news),
-            Self::Http(_, arrivals) => {
-                while let Poll::Ready(1..) = arrivals.poll_recv_many(cx, news, usize::MAX) {}
-            }
+            Self::Http(http) => http.receive(cx, news),
         }
     }
 
@@ -83,7 +81,7 @@ impl Via {
     pub fn flush(&mut self, cx: &mut Context<'_>, news: &mut Vec<LoadEvent>) {
         match self {
             Self::Native(native) => native.flush(cx, news),
-            Self::Http(http, _) => http.flush(),
+            Self::Http(http) => http.flush(cx, news),
         }
     }
 }
