@@ -129,6 +129,7 @@ in the repository.
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
 | [client-streams](client-streams.md) | A client has one task and one connection to each server, and finds out each machine's layout by dialling |
 | [five-gateways](five-gateways.md) | Who was late when the wallet mix went over HTTPS, and what limits it now |
+| [as-users-run-it](as-users-run-it.md) | Where the time goes at full size over HTTP, with a store and in bursts, and what stands in the way |
 | [gateway-speed](gateway-speed.md) | A runtime for each thread, gathered writes and batches without a future for each row, and what each gained |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [idempotency-key](idempotency-key.md) | No money moves without exactly one key, and nothing makes a key up for the caller |
