@@ -96,3 +96,54 @@ impl HttpBody for RequestBody {
         has_ended && self.first.is_none()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use axum::http::Request;
+    use h2::Reason;
+
+    use super::*;
+
+    /// The body of a request whose frames have all arrived. The caller then ends it, or else cancels it.
+    async fn arrived(frames: &[&[u8]], is_ended: bool) -> RequestBody {
+        let (ours, theirs) = tokio::io::duplex(1 << 20);
+        let (mut client, connection) = h2::client::handshake(theirs).await.unwrap();
+        tokio::spawn(connection);
+        let mut server = h2::server::handshake(ours).await.unwrap();
+        let request = Request::post("http://localhost/").body(()).unwrap();
+        let (answer, mut body) = client.send_request(request, false).unwrap();
+        for (frame, number) in frames.iter().zip(1..) {
+            body.send_data(frame.to_vec().into(), is_ended && number == frames.len()).unwrap();
+        }
+        let (request, reply) = server.accept().await.unwrap().unwrap();
+        if !is_ended {
+            body.send_reset(Reason::CANCEL);
+        }
+        tokio::spawn(async move { (server.accept().await.is_some(), client, answer, reply) });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        request.into_body().into()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_is_taken_at_once_only_if_it_is_small_and_in_one_piece() {
+        assert_eq!(arrived(&[b"whole"], true).await.take_if_here().unwrap(), "whole");
+        let large = [b'a'; SMALL_BODY_BYTES + 1];
+        for frames in [&[&b"two "[..], b"pieces"][..], &[b"then nothing", b""], &[&large]] {
+            let mut body = arrived(frames, true).await;
+            assert_eq!(body.take_if_here(), None);
+            assert!(!body.is_end_stream());
+            assert_eq!(body.collect().await.unwrap().to_bytes(), frames.concat());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_is_cancelled_is_never_taken_for_whole() {
+        for frames in [&[&b"{}"[..]][..], &[]] {
+            let mut body = arrived(frames, false).await;
+            assert_eq!(body.take_if_here(), None);
+            assert!(body.collect().await.is_err());
+        }
+    }
+}

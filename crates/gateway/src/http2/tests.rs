@@ -775,3 +775,13 @@ async fn while_a_body_waits_for_the_check_of_its_token_little_more_is_read() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_has_its_date_and_its_length() {
+    let mut caller = Gateway::new(CONNECTIONS_MAX).connect().await;
+    let answer = caller.send("/v1/ok").await.await.unwrap();
+    assert_eq!(answer.headers()["content-length"], "2");
+    let date = httpdate::parse_http_date(answer.headers()["date"].to_str().unwrap()).unwrap();
+    assert!(date.elapsed().unwrap() < 60 * SECOND);
+    assert_eq!(answer.into_body().data().await.unwrap().unwrap(), "ok");
+}
