@@ -3,7 +3,7 @@
 //! Followers keep them too, so that a new leader can ship what the old one had not. They are copies: the
 //! server's log is shared by all its replicas, and a store that is down must not keep that from shrinking.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, mem, sync::Arc};
 
 use tollgate_consensus::{Entry, Position};
 use tollgate_ledger::{Books, Commit};
@@ -14,6 +14,8 @@ const SLICE_MS: u64 = 1_000;
 const SLICE_BYTES_MAX: usize = 4 << 20;
 /// How many are kept. A leader whose store works is one or two behind.
 const SLICES_MAX: usize = 8;
+/// A slice's memory is used again unless it is this many times as much as any that is kept needs.
+const SPARE_SLACK: usize = 4;
 
 /// Consecutive committed entries.
 #[derive(Clone, Debug)]
@@ -76,6 +78,8 @@ impl Slice {
 pub struct LogTail {
     ended: VecDeque<Arc<Slice>>,
     open: Option<Slice>,
+    /// The memory of the last one that was dropped, since growing anew would cost the loop a fault for each page.
+    spare: Vec<u8>,
 }
 
 impl LogTail {
@@ -98,7 +102,8 @@ impl LogTail {
 
     fn push(&mut self, applied: Position, entry: &Entry, at_ms: u64, books: &Books) {
         self.drop_unless_at(applied);
-        let open = self.open.get_or_insert_with(|| Slice::empty(applied, books));
+        let new = || Slice { bytes: mem::take(&mut self.spare), ..Slice::empty(applied, books) };
+        let open = self.open.get_or_insert_with(new);
         open.push(entry, at_ms);
         if open.last_ms.abs_diff(open.first_ms) >= SLICE_MS || open.bytes.len() >= SLICE_BYTES_MAX {
             self.end_slice();
@@ -121,6 +126,37 @@ impl LogTail {
 
     fn end_slice(&mut self) {
         self.ended.extend(self.open.take().map(Arc::new));
-        self.ended.drain(..self.ended.len().saturating_sub(SLICES_MAX));
+        if self.ended.len() > SLICES_MAX
+            && let Some(Slice { mut bytes, .. }) = self.ended.pop_front().and_then(Arc::into_inner)
+            // The memory of a burst is not kept for good.
+            && self.ended.iter().any(|it| bytes.capacity() <= SPARE_SLACK * it.bytes.len())
+        {
+            bytes.clear();
+            self.spare = bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adds a slice with one entry of so many bytes, and gives the room that it has.
+    fn add(tail: &mut LogTail, index: u64, bytes: usize) -> usize {
+        let at = |index| Position { term: 1, index, nonce: 1 };
+        let entry = Entry { position: at(index), data: vec![index as u8; bytes].into() };
+        tail.push(at(index - 1), &entry, 0, &Books::new(0, 1));
+        let slice = tail.after(index - 1).next().unwrap();
+        assert_eq!(Slice::entries(&slice.bytes), Some(vec![(at(index), &entry.data[..])]));
+        slice.bytes.capacity()
+    }
+
+    #[test]
+    fn a_slice_takes_the_memory_of_a_dropped_one_but_not_for_long_after_a_burst() {
+        let (mut tail, round) = (LogTail::default(), SLICES_MAX as u64 + 1);
+        (1..=round).for_each(|index| _ = add(&mut tail, index, 100_000));
+        assert!(add(&mut tail, round + 1, 10) >= 100_000);
+        (round + 2..3 * round).for_each(|index| _ = add(&mut tail, index, 10));
+        assert!(tail.ended.iter().all(|it| it.bytes.capacity() < 1_000));
     }
 }
