@@ -19,6 +19,7 @@ use crate::{
     extensible::{self, BLANK_HEAD, Contents, Extent},
     files::{Files, Stamp},
     fork::Kept,
+    let_others_run,
     log::{GroupId, SharedLog},
     recovery::ARCHIVE,
     whole::Draft,
@@ -56,6 +57,7 @@ impl Pages {
             let page = books.page(encoded.len());
             bytes += page.capacity();
             encoded.push(page);
+            let_others_run();
         }
         Self::new(books, encoded, None)
     }
@@ -72,7 +74,7 @@ impl Pages {
 
     fn iter(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
         let rest = (self.encoded.len()..PAGES).filter_map(|it| Some(self.rest.as_ref()?.page(it)));
-        self.encoded.iter().map(Cow::from).chain(rest.map(Cow::from))
+        self.encoded.iter().map(Cow::from).chain(rest.map(Cow::from)).inspect(|_| let_others_run())
     }
 }
 
@@ -160,7 +162,7 @@ impl Snapshots {
         if !follows || self.files.stamp(SNAPSHOT).ok()? != stamp || self.files.is_linked(SNAPSHOT) {
             return None;
         }
-        let pages = books.changed_pages()?;
+        let pages = Vec::from_iter(books.each_changed_page()?.inspect(|_| let_others_run()));
         let added = extent.added_bytes + pages.iter().map(|it| it.len() as u64).sum::<u64>();
         let added_max = (extent.base_bytes / BASE_BYTES_PER_ADDED).max(ADDED_BYTES_FREE);
         (added <= added_max).then_some((position, pages))

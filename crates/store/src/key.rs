@@ -13,6 +13,8 @@ use x25519_dalek::{PublicKey, StaticSecret};
 
 /// The size of a file of 128 random bits.
 const FILE_BYTES_MIN: usize = 16;
+/// What [`encrypt`] appends: a tag, and a public key.
+pub(crate) const APPENDED_BYTES: usize = ring::aead::MAX_TAG_LEN + 32;
 
 /// The secret that opens a store.
 #[derive(Clone)]
@@ -68,14 +70,16 @@ impl Key {
     }
 }
 
-/// Encrypts `body` for the key with this public half, and appends what that key needs to open it.
-pub(crate) fn encrypt(public: [u8; 32], context: &[u8], body: &mut Vec<u8>) {
+/// Encrypts all but the `front` of `bytes` for the key with this public half, and appends what that key needs to
+/// open it. The front is its context.
+pub(crate) fn encrypt(public: [u8; 32], bytes: &mut Vec<u8>, front: usize) {
+    let (context, body) = bytes.split_at_mut(front);
     let secret = StaticSecret::from(rand::random::<[u8; 32]>());
     let sender = PublicKey::from(&secret).to_bytes();
-    cipher(&secret, public, [sender, public])
-        .seal_in_place_append_tag(only_nonce(), Aad::from(context), body)
+    let tag = cipher(&secret, public, [sender, public])
+        .seal_in_place_separate_tag(only_nonce(), Aad::from(context), body)
         .expect("an object is far below the cipher's limit");
-    body.extend(sender);
+    bytes.extend(tag.as_ref().iter().chain(&sender));
 }
 
 fn cipher(ours: &StaticSecret, theirs: [u8; 32], [sender, receiver]: [[u8; 32]; 2]) -> LessSafeKey {

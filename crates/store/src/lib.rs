@@ -39,6 +39,9 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
     Lane::Log.runtime().block_on(work)
 }
 
+/// For each lane. A folder that hangs keeps a few dozen, so this is never reached.
+const THREADS_MAX: usize = 1 << 16;
+
 /// Kinds of work that never wait for each other. Each has its own thread, and its own connections to each store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Lane {
@@ -46,7 +49,7 @@ enum Lane {
     Log,
     /// Writes bases and history, at a low priority.
     Bulk,
-    /// Reads old history for clients.
+    /// Reads old history for clients, at the priority at which an archive reads the rest.
     Reads,
 }
 
@@ -63,11 +66,15 @@ impl Lane {
         let (name, on_start): (_, fn()) = match self {
             Self::Log => ("store", settle),
             Self::Bulk => ("store-bases", tollgate_storage::give_way),
-            Self::Reads => ("store-reads", settle),
+            Self::Reads => ("store-reads", tollgate_storage::give_way),
         };
         RUNTIMES[self as usize].get_or_init(|| {
             let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(1).max_blocking_threads(32).enable_all().thread_name(name);
+            builder
+                .worker_threads(1)
+                .max_blocking_threads(THREADS_MAX)
+                .enable_all()
+                .thread_name(name);
             builder.on_thread_start(on_start).build().expect("a thread can be started")
         })
     }

@@ -6,11 +6,14 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
+use tollgate_storage::let_others_run;
 
 use crate::{Key, bucket::Bucket, key};
 
 const MAGIC: &[u8; 8] = b"TOLLGATE";
 const FORMAT: u8 = 1;
+/// So many bytes are copied or hashed without a break.
+const PIECE_BYTES: usize = 128 << 10;
 
 /// An object whose hash has been checked.
 pub struct Object<H> {
@@ -21,30 +24,36 @@ pub struct Object<H> {
     body: Bytes,
 }
 
-/// The bytes of the object with this `name` in `bucket`.
+/// The bytes of the object with this `name` in `bucket`. Its `body` may come in several parts.
 pub fn seal(
     bucket: &Bucket,
     name: &str,
     header: &impl Serialize,
-    mut body: Vec<u8>,
+    body: Vec<&[u8]>,
     public_key: Option<[u8; 32]>,
 ) -> Bytes {
     let header = serde_json::to_vec(header).expect("a header is JSON");
     let length = (header.len() as u32).to_le_bytes();
     let mut bytes = [&MAGIC[..], &[FORMAT], &length, &header].concat();
-    public_key.inspect(|&it| key::encrypt(it, &bytes, &mut body));
-    bytes.reserve_exact(body.len() + blake3::OUT_LEN);
-    bytes.append(&mut body);
+    let (front, length) = (bytes.len(), body.iter().map(|it| it.len()).sum::<usize>());
+    bytes.reserve_exact(length + key::APPENDED_BYTES + blake3::OUT_LEN);
+    for piece in body.iter().flat_map(|it| it.chunks(PIECE_BYTES)) {
+        bytes.extend_from_slice(piece);
+        let_others_run();
+    }
+    public_key.inspect(|&it| key::encrypt(it, &mut bytes, front));
     let hash = hash(&bucket.full_name(name), &bytes);
     bytes.extend(hash);
     bytes.into()
 }
 
 fn hash(name: &str, bytes: &[u8]) -> [u8; 32] {
-    blake3::Hasher::new_keyed(blake3::hash(name.as_bytes()).as_bytes())
-        .update(bytes)
-        .finalize()
-        .into()
+    let mut hasher = blake3::Hasher::new_keyed(blake3::hash(name.as_bytes()).as_bytes());
+    for piece in bytes.chunks(PIECE_BYTES) {
+        hasher.update(piece);
+        let_others_run();
+    }
+    hasher.finalize().into()
 }
 
 /// An object that is missing or damaged. Unlike other errors, it will not pass.

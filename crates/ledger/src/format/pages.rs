@@ -125,11 +125,16 @@ impl Books {
 
     /// All the pages, but without the wallets that are as they were in the [last snapshot](Self::changed_since).
     pub fn changed_pages(&self) -> Option<Vec<Vec<u8>>> {
+        self.each_changed_page().map(Vec::from_iter)
+    }
+
+    /// Encodes the [changed pages](Self::changed_pages) one at a time.
+    pub fn each_changed_page(&self) -> Option<impl Iterator<Item = Vec<u8>>> {
         let buckets = self.wallets.changes(self.wallets.journal.unsaved.as_ref()?);
         let shares = buckets.enumerate().map(|(bucket, changes)| {
             self.page_with(bucket, &Vec::from_iter(changes.map(|(note, now)| (note.0, now))))
         });
-        Some([self.page(0)].into_iter().chain(shares).collect())
+        Some([self.page(0)].into_iter().chain(shares))
     }
 
     fn page_with(&self, bucket: usize, wallets: &[(WalletId, &Wallet)]) -> Vec<u8> {

@@ -10,6 +10,7 @@ use tollgate_ledger::{Event, EventOrigin, prefetch};
 use super::{
     batch_index::{BatchIndex, PLACE},
     key::IndexKey,
+    reader::EncodedEvents,
     store::BLOCK_EVENTS,
 };
 
@@ -17,7 +18,7 @@ use super::{
 pub(super) const EVENTS_MIN: usize = 1 << 10;
 pub(super) const EVENTS_MAX: usize = 1 << 16;
 /// A batch is also full once its events take this much for each that it could hold.
-const BYTES_PER_EVENT: usize = 52;
+pub(super) const BYTES_PER_EVENT: usize = 52;
 /// With the event's end, two slots, and a share of the fingerprints that wait for a new filter.
 pub(super) const MEMORY_PER_EVENT: usize = BYTES_PER_EVENT + 4 + 2 * 4 + 4;
 /// Room for the rest of the block in which it gets full.
@@ -128,6 +129,13 @@ impl Batch {
         let place = (number - self.first) as usize;
         let start = place.checked_sub(1).map_or(0, |before| self.ends[before]);
         &self.encoded[start as usize..self.ends[place] as usize]
+    }
+
+    /// Adds as many of `wanted` to `events` as it has. It must have the first.
+    pub fn copy(&self, wanted: Range<u64>, events: &mut EncodedEvents) {
+        let [first, end] = [wanted.start, wanted.end].map(|it| (it - self.first) as usize);
+        let start = first.checked_sub(1).map_or(0, |before| self.ends[before]);
+        events.push_all(&self.encoded, start, &self.ends[first..end.min(self.ends.len())]);
     }
 
     #[inline]

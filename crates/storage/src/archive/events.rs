@@ -11,6 +11,7 @@
 //! The head also carries the [`Floor`], and no table is deleted before a durable head says that it
 //! may be. So what was dropped is never mistaken for what was lost.
 
+mod scan;
 mod walk;
 
 use std::{

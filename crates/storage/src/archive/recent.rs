@@ -12,6 +12,7 @@ use super::{
     budget::Share,
     filter::Filter,
     key::{IndexKey, Secret},
+    reader::EncodedEvents,
     store::Floor,
     undated::Undated,
 };
@@ -187,6 +188,12 @@ impl Recent {
         events
             .extend((wanted.start..wanted.end.min(batch.numbers().end)).map(|it| batch.decode(it)));
         true
+    }
+
+    /// Does what [`Self::read`] does, and leaves them encoded.
+    pub fn copy(&self, wanted: Range<u64>, events: &mut EncodedEvents) {
+        let batch = self.batches().find(|it| it.numbers().contains(&wanted.start));
+        batch.inspect(|it| it.copy(wanted, events));
     }
 
     /// As much of the answer as is in memory, unless it begins on disk.

@@ -138,7 +138,7 @@ impl Runs {
         if !self.is_named.swap(true, Relaxed) {
             make_folder(&self.dir, 2)?;
         }
-        entries.sort_unstable();
+        crate::sort_in_steps(&mut entries, |&it| it);
         let (mut rest, writes) = (&entries[..], self.numbering.after(self.writes()));
         let place = (&*self.dir, writes.clone(), &self.secret);
         let mut draft = Draft::new(place, entries.len() as u64, self.limits(1))?;

@@ -119,6 +119,7 @@ impl Rests {
         self.bytes += bytes;
         if sips > 0 {
             self.nap(sips as u32);
+            crate::let_others_run();
         }
         if self.bytes < WRITE_CHUNK_BYTES {
             return Ok(false);

@@ -1,6 +1,6 @@
 //! A store that is a folder, which is usually on a file server.
 //!
-//! Each call has a thread of its own, since a mount that hangs never gives one back.
+//! No call waits for a thread, since a mount that hangs never gives one back. Those that have ended one take the next.
 
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
@@ -8,15 +8,15 @@ use std::{
     ops::Range,
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    thread,
 };
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use tokio::sync::oneshot;
+use tollgate_storage::let_others_run;
 use tollgate_wire::durable::sync_folder;
 
 use super::worker::{Backend, Call};
+use crate::Lane;
 
 /// So many bytes are read or written between two signs of progress.
 const PIECE_BYTES: usize = 128 << 10;
@@ -24,11 +24,12 @@ const SET_GROUP_ID: u32 = 0o2000;
 
 pub struct Folder {
     root: PathBuf,
+    lane: Lane,
 }
 
 impl Folder {
-    pub fn new(root: &Path) -> Self {
-        Self { root: root.into() }
+    pub fn new(root: &Path, lane: Lane) -> Self {
+        Self { root: root.into(), lane }
     }
 
     /// Gives `work` the path of `name`. Gives none if that is not in the store's folder, which itself is there.
@@ -46,9 +47,7 @@ impl Folder {
             },
             result => Ok(Some(result?)),
         };
-        let (result, pending) = oneshot::channel();
-        thread::Builder::new().name("store-file".into()).spawn(|| result.send(run()).is_ok())?;
-        pending.await?
+        self.lane.runtime().spawn_blocking(run).await?
     }
 }
 
@@ -111,6 +110,7 @@ fn read(path: &Path, range: Range<u64>, call: &Call) -> io::Result<Bytes> {
     let (mut rest, mut bytes) = (file.take(length), Vec::with_capacity(length as usize));
     while (&mut rest).take(PIECE_BYTES as u64).read_to_end(&mut bytes)? > 0 {
         call.note_progress();
+        let_others_run();
     }
     Ok(bytes.into())
 }
@@ -129,7 +129,7 @@ fn write(root: &Path, path: &Path, bytes: &[u8], call: &Call) -> io::Result<()> 
         }
         file => file?,
     };
-    let written = (bytes.chunks(PIECE_BYTES))
+    let written = (bytes.chunks(PIECE_BYTES).inspect(|_| let_others_run()))
         .try_for_each(|piece| file.write_all(piece).map(|()| call.note_sent(piece.len())))
         .and_then(|()| file.sync_all())
         .and_then(|()| fs::rename(&draft, path));

@@ -96,7 +96,7 @@ impl Worker {
             return Ok(worker.clone());
         }
         let backend: Arc<dyn Backend> = match &url.place {
-            Place::Folder(dir) => Arc::new(Folder::new(dir)),
+            Place::Folder(dir) => Arc::new(Folder::new(dir, lane)),
             Place::S3(place) => Arc::new(S3::new(place, std::env::vars_os())?),
         };
         Ok(Self::install(key, backend))

@@ -99,6 +99,7 @@ pub struct Extent {
 
 impl Extent {
     pub fn of(offset: u64, bytes: &[u8]) -> Self {
+        tollgate_storage::let_others_run();
         let hash = *blake3::hash(bytes).as_bytes().first_chunk().expect("32 bytes");
         Self { offset, length: bytes.len() as u64, hash }
     }

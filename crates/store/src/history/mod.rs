@@ -31,7 +31,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tollgate_ledger::{Event, ShelfStep};
 use tollgate_replica::Replica;
-use tollgate_storage::{DiskArchive, EventReader};
+use tollgate_storage::{DiskArchive, EncodedEvents, EventReader, let_others_run};
 use tollgate_wire::Node;
 
 pub use self::inspector::check_shelf;
@@ -60,20 +60,30 @@ struct Archive {
     leader: std::sync::Weak<Mutex<VecDeque<ShelfStep>>>,
 }
 
+impl Archive {
+    fn check_leader(&self) -> Result<()> {
+        self.leader.upgrade().map(drop).context("the replica no longer leads")
+    }
+}
+
 impl Events for Archive {
     fn last(&self) -> Result<u64> {
-        self.leader.upgrade().context("the replica no longer leads")?;
+        self.check_leader()?;
         Ok(self.events.last()?)
     }
 
     fn each(&self, mut after: u64, through: u64, take: &mut Take) -> Result<()> {
+        let mut events = EncodedEvents::default();
         while after < through {
-            self.last()?;
-            let events = self.events.read(after + 1..through.min(after + 1_024) + 1)?;
+            self.check_leader()?;
+            self.events.read_encoded(after + 1..through.min(after + 2_048) + 1, &mut events)?;
             ensure!(!events.is_empty(), "event {} has been forgotten", after + 1);
-            for event in events {
+            for event in events.iter() {
                 after += 1;
-                if take(after, event)?.is_break() {
+                if after.is_multiple_of(64) {
+                    let_others_run();
+                }
+                if take(after, EncodedEvents::decode(event)?)?.is_break() {
                     return Ok(());
                 }
             }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use tollgate_storage::ScratchFile;
+use tollgate_storage::{ScratchFile, let_others_run, sort_in_steps};
 
 use super::catalogue::Key;
 
@@ -62,8 +62,11 @@ impl<'a> Sorter<'a> {
     }
 
     fn write_run(&mut self, mut to: impl Write) -> io::Result<()> {
-        self.places.sort_unstable_by_key(|&(key, _)| key);
-        for ((group, number), Range { start, end }) in self.places.drain(..) {
+        sort_in_steps(&mut self.places, |&(key, _)| key);
+        for (nth, ((group, number), Range { start, end })) in self.places.drain(..).enumerate() {
+            if nth.is_multiple_of(256) {
+                let_others_run();
+            }
             to.write_all(
                 [group, number, (end - start).into()].map(u64::to_le_bytes).as_flattened(),
             )?;

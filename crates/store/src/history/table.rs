@@ -20,6 +20,7 @@ use parquet::{
     schema::{parser::parse_message_type, types::SchemaDescriptor},
 };
 use tollgate_ledger::{Event, Fact, Signed, Step, Transfer, WalletId};
+use tollgate_storage::let_others_run;
 
 use super::catalogue::{Bounds, Extent, Key, Part, Table};
 
@@ -252,6 +253,8 @@ fn column<T: DataType>(
     let mut levels = Vec::new();
     let values = Vec::from_iter(values.inspect(|it| levels.push(it.is_some().into())).flatten());
     let mut column = group.next_column()?.context("the schema has too few columns")?;
+    let_others_run();
     column.typed::<T>().write_batch(&values, Some(&levels), None)?;
+    let_others_run();
     Ok(column.close()?)
 }

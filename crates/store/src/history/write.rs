@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt};
 use tollgate_ledger::{Books, Event, ShardId, ShardMap, ShelfStep, Signed, WalletId};
+use tollgate_storage::let_others_run;
 
 use super::{
     DAY_MS, Events,
@@ -69,9 +70,12 @@ impl Balances {
     /// It lets go of the books at once, since they cost a second copy of each wallet that changes meanwhile.
     fn of(books: Books) -> Self {
         let mut all = HashMap::with_capacity(books.wallet_count() as usize);
-        all.extend(
-            books.wallets().map(|(id, it)| (id, books.final_balance(id, it).0.to_ne_bytes())),
-        );
+        for (nth, (id, wallet)) in books.wallets().enumerate() {
+            if nth.is_multiple_of(256) {
+                let_others_run();
+            }
+            all.insert(id, books.final_balance(id, wallet).0.to_ne_bytes());
+        }
         Self(all)
     }
 

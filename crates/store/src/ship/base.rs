@@ -9,6 +9,7 @@ use tokio::{
     time::sleep,
 };
 use tollgate_ledger::PAGES;
+use tollgate_storage::{EncodedEvents, let_others_run};
 
 use super::{
     log::Job,
@@ -37,6 +38,11 @@ struct Task<'a> {
     job: &'a Job,
     shared: &'a Shared,
     bucket: Bucket,
+}
+
+/// Growing would copy megabytes, and room that is never touched costs nothing.
+fn new_body() -> Vec<u8> {
+    Vec::with_capacity(OBJECT_BYTES + OBJECT_BYTES / 8)
 }
 
 /// Tries until it has shipped one, or the shipment has ended.
@@ -90,12 +96,13 @@ impl Task<'_> {
         }
         let forgotten = Some(books.horizon().forgotten());
         let mut base = Base { position, log, parts: 0, bytes: 0, last_event: stored, forgotten };
-        let mut body = Vec::new();
+        let mut body = new_body();
         for number in 0..PAGES {
             object::push_item(&mut body, &books.page(number));
+            let_others_run();
             if body.len() >= OBJECT_BYTES || number + 1 == PAGES {
                 base.bytes += body.len() as u64;
-                self.put(&base.part(base.parts), mem::take(&mut body)).await?;
+                self.put(&base.part(base.parts), mem::replace(&mut body, new_body())).await?;
                 base.parts += 1;
             }
         }
@@ -153,24 +160,23 @@ impl Task<'_> {
         (last, bytes_max): (u64, usize),
         forgotten: u64,
     ) -> Result<EventId> {
-        let (mut segment, mut body, mut bytes) =
-            (Segment { after, last: after }, Vec::new(), Vec::new());
+        let (mut segment, mut body, mut events) =
+            (Segment { after, last: after }, new_body(), EncodedEvents::default());
         while segment.last.number < last && body.len() < bytes_max {
             let first = segment.last.number + 1;
-            let events = self.job.events.read(first..(first + READ_EVENTS).min(last + 1))?;
-            let Some(newest) = events.last() else {
+            let wanted = first..(first + READ_EVENTS).min(last + 1);
+            self.job.events.read_encoded(wanted, &mut events)?;
+            let Some(newest) = events.iter().next_back() else {
                 ensure!(
                     first <= forgotten,
                     "event {first} was forgotten before it could be shipped"
                 );
                 return Ok(EventId::forgotten(forgotten));
             };
-            segment.last = EventId::of(segment.last.number + events.len() as u64, newest);
-            for event in &events {
-                bytes.clear();
-                event.encode(&mut bytes);
-                object::push_item(&mut body, &bytes);
-            }
+            let newest = EncodedEvents::decode(newest)?;
+            segment.last = EventId::of(segment.last.number + events.len() as u64, &newest);
+            events.iter().for_each(|event| object::push_item(&mut body, event));
+            let_others_run();
             yield_now().await;
         }
         self.put(&segment.path(), body).await?;
@@ -178,8 +184,9 @@ impl Task<'_> {
     }
 
     async fn put(&self, name: &str, body: Vec<u8>) -> Result<()> {
-        let bytes =
-            object::seal(&self.bucket, name, &Bare {}, body, self.job.home.target.key_bytes());
+        let key = self.job.home.target.key_bytes();
+        let bytes = object::seal(&self.bucket, name, &Bare {}, vec![&body], key);
+        drop(body);
         self.bucket.put(name, bytes).await
     }
 }

@@ -239,7 +239,7 @@ impl Chain {
     /// Writes the next object, however long that takes.
     async fn write(&mut self, job: &Job, shared: &Shared, bucket: &Bucket, items: Vec<Item>) {
         let (name, header) = (self.next.path(), self.extend(&items, job.led_index));
-        let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..])).concat();
+        let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..]));
         let bytes = object::seal(bucket, &name, &header, body, job.home.target.key_bytes());
         drop(items);
         let put = |it| {
