@@ -138,20 +138,22 @@ impl fmt::Display for RunId {
 }
 
 impl Transfer {
-    /// The run whose rows are paid from this hold. Only a token that may write that run can name it.
+    /// The run that has made this hold, or that this capture is a row of. Only a token that may write that run can name it.
     #[inline]
     pub fn run(&self) -> Option<&RunId> {
         self.details.fields()?.run.as_deref()
     }
 
-    /// This authorisation as a hold of `run`, which needs version 20.
+    /// This hold or capture as one of `run`, which needs version 20.
     #[must_use]
     pub fn with_run(self, run: Option<RunId>) -> Self {
         if self.run() == run.as_ref() { self } else { self.with(|it| it.run = run.map(Box::new)) }
     }
 
     pub(crate) fn run_flaw(&self) -> Option<&'static str> {
-        (self.run().is_some() && !self.is_hold()).then_some("only a hold can name a run")
+        self.run()?;
+        let is_row = matches!(self.kind, Kind::Payment(_)) && self.capture().is_some();
+        (!self.is_hold() && !is_row).then_some("only a hold or its capture can name a run")
     }
 }
 

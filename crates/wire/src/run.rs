@@ -17,7 +17,7 @@ pub enum RunAction {
     /// Gives the `RunRecord` in a slot, if it has one.
     Read(RunSlot),
     /// Gives `Repeats`: for each of up to a page of rows, another of the owner's runs that has had its like,
-    /// from a payer that the token may read.
+    /// from a payer that the token may read. So the token need not read the owner.
     FindRepeats(Vec<RunRow>),
     /// Gives `Done` once the record's slot has this very record, or `Conflict` if it has another.
     Write(RunRecord),
@@ -35,7 +35,9 @@ impl RunRequest {
     /// What it needs of a token. The cluster's own runs are for tokens that are not tied to wallets.
     pub(crate) fn rights(&self) -> (Scope, Reach<'static>) {
         let payers = self.rows().iter().map(|row| row.payment.id.wallet);
-        let wallets = self.run.owner.map(|owner| [owner].into_iter().chain(payers).collect());
+        let skips_owner = matches!(&self.action, RunAction::FindRepeats(rows) if !rows.is_empty());
+        let owner = self.run.owner.filter(|_| !skips_owner);
+        let wallets = self.run.owner.map(|_| owner.into_iter().chain(payers).collect());
         match self.action {
             RunAction::Read(_)
             | RunAction::ReadAge(_)

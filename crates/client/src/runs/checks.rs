@@ -7,7 +7,7 @@ use tollgate_wire::{Balance, Refusal};
 
 use super::{
     RowState, Run, Stop,
-    holds::{Holds, Namesake},
+    holds::Holds,
     plan::{Line, Plan},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests, without_effect},
@@ -16,17 +16,6 @@ use crate::Error;
 
 /// The wallets that the token may read, each with its balance unless it was never opened.
 pub type Wallets = HashMap<WalletId, Option<Balance>>;
-
-impl Namesake {
-    fn stop(&self) -> Stop {
-        Stop::Namesake(self.payer, self.run.clone())
-    }
-}
-
-/// Stops a run if it or one of its `namesakes` has no owner.
-pub fn check_owners(run: &Run, namesakes: &[Namesake]) -> Option<Stop> {
-    namesakes.iter().find(|it| it.run.owner.and(run.id.owner).is_none()).map(Namesake::stop)
-}
 
 impl Plan {
     /// What each payer's due rows come to.
@@ -51,6 +40,8 @@ impl Plan {
             || self.lines.iter().any(|it| matches!(it.state, RowState::KeyUsed(_)))
         {
             Stop::PaidRowDiffers
+        } else if self.lines.iter().any(|it| it.state == RowState::Orphan) {
+            Stop::Orphans
         } else if let Some((payer, taker)) = self.lines.iter().find_map(|it| match &it.state {
             RowState::Taken(taker) => Some((it.payer(), taker.clone())),
             _ => None,
@@ -78,8 +69,8 @@ impl Plan {
     /// payer's sum before it paid any row, and took every row from those holds.
     pub fn check_unrecorded(&self, holds: &BTreeMap<WalletId, Holds>) -> Option<Stop> {
         // A file with its own keys may have lost the key that its holds were named after.
-        let has_begun = holds.values().any(|it| it.captured > Some(0))
-            || self.lines.iter().any(|it| it.captured > 0);
+        let has_begun =
+            holds.values().any(Holds::has_paid) || self.lines.iter().any(|it| it.captured > 0);
         has_begun.then_some(())?;
         self.lines.iter().find(|it| it.is_due())?;
         // By payer: what its rows have taken from holds, and their sum.
@@ -96,41 +87,6 @@ impl Plan {
             captured > recognised || wanted > captured + u128::from(it.unspent.0)
         };
         holds.values().find(differs).map(|it| Stop::DiffersFromUnrecorded(it.payer))
-    }
-
-    /// The namesakes in the wallets that it has yet to pay from.
-    pub async fn namesakes(
-        &self,
-        requests: Requests<'_>,
-        holds: &BTreeMap<WalletId, Holds>,
-    ) -> Result<Vec<Namesake>, Error> {
-        let find = |payer| holds[&payer].namesakes(requests);
-        let found = requests.each(("finding holds", ROWS_AT_ONCE), self.sums().into_keys(), find);
-        Ok(found.await?.into_iter().flatten().collect())
-    }
-
-    /// Stops it if it may be a payroll that has begun under another owner. That is likely if only one of the two
-    /// has an owner. Two owners are two firms, unless the other has paid these very rows.
-    pub async fn check_namesakes(
-        &mut self,
-        requests: Requests<'_>,
-        run: &Run,
-        namesakes: &[Namesake],
-    ) -> Result<Option<Stop>, Error> {
-        // A row with its own key has been looked up under that already.
-        for namesake in namesakes.iter().filter(|_| !run.has_own_keys()) {
-            let mut stop = None;
-            for place in Plan::paid_by(requests, run, namesake).await? {
-                if self.lines[place].is_due() {
-                    self.lines[place].state = RowState::Repeats(run.id.name.clone());
-                    stop = Some(namesake.stop());
-                }
-            }
-            if stop.is_some() {
-                return Ok(stop);
-            }
-        }
-        Ok(check_owners(run, namesakes))
     }
 
     /// Stops it if another run has had one of its new rows, in a way that `counts`.

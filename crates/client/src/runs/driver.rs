@@ -6,16 +6,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{
-    Amount, Capture, Reason, Reference, RunId, Status, Tier, Transfer, WalletId,
-};
+use tollgate_ledger::{Amount, Reason, Reference, RunId, Status, Tier, Transfer, WalletId};
 use tollgate_wire::{Refusal, Request, clock};
 
 use super::{
     Amend, Report, RowReport, RowState, Run, Stop,
-    checks::check_owners,
     earlier::KeyedRows,
-    holds::{Holds, Namesake, Secured, await_rest, new_label},
+    holds::{Holds, Secured, await_rest},
+    origin::new_label,
     plan::{Line, Paid, Plan, Surveyor},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests},
@@ -170,10 +168,6 @@ impl<'a> Driver<'a> {
             Some(end) => return Ok(end),
             None => {}
         }
-        // Of two runs that begin together, at least one sees the other's hold now.
-        if let Some(stop) = check_owners(self.run, &self.namesakes().await?) {
-            return Ok(Round::Stopped(stop));
-        }
         match self.record().await? {
             Some(end) => Ok(end),
             None => self.pay().await,
@@ -203,13 +197,9 @@ impl<'a> Driver<'a> {
         Ok(!claims.await?.contains(&false))
     }
 
-    /// The runs that it could be mistaken for. Once it has paid a row, that has been settled.
-    async fn namesakes(&self) -> Result<Vec<Namesake>, Error> {
-        let has_paid = self.plan.lines.iter().any(|it| it.state.is_debited());
-        if self.run.again || self.recorded.revision > 0 && has_paid {
-            return Ok(Vec::new());
-        }
-        self.plan.namesakes(self.requests, &self.holds).await
+    async fn check_namesakes(&mut self) -> Result<Option<Stop>, Error> {
+        let run = (self.run, self.recorded.revision);
+        self.plan.check_namesakes(self.requests, run, &self.holds).await
     }
 
     async fn survey_holds(&mut self) -> Result<(), Error> {
@@ -244,10 +234,7 @@ impl<'a> Driver<'a> {
             && let Some(stop) = self.plan.check_unrecorded(&self.holds)
         {
             Ok(Some(stop))
-        } else if let namesakes = self.namesakes().await?
-            && let Some(stop) =
-                self.plan.check_namesakes(self.requests, self.run, &namesakes).await?
-        {
+        } else if let Some(stop) = self.check_namesakes().await? {
             Ok(Some(stop))
         } else if let Some(stop) = self.plan.check_repeats(&self.recorded, |_| true).await? {
             Ok(Some(stop))
@@ -297,22 +284,30 @@ impl<'a> Driver<'a> {
     async fn record(&mut self) -> Result<Option<Round>, Error> {
         let (requests, changes) = (self.requests, self.plan.changes(&self.recorded));
         // An amendment that changes nothing takes a revision too, which no earlier request can then take.
-        if changes.is_empty() && self.amends != Some(self.recorded.revision) {
+        let revises = !changes.is_empty() || self.amends == Some(self.recorded.revision);
+        let draft = self.recorded.store(changes).await?;
+        if let Some(stop) = self.check_rivals().await? {
+            return Ok(Some(Round::Stopped(stop)));
+        } else if !revises {
             self.amends = None;
             return Ok(None);
-        }
-        let draft = self.recorded.store(changes).await?;
-        // Of two runs that store the same row together, the second sees the first now.
-        if !self.run.again
-            && let Some(stop) = self.plan.check_repeats(&self.recorded, |it| it.was_first).await?
-        {
-            return Ok(Some(Round::Stopped(stop)));
         }
         let open = self.plan.to_cancel(&self.recorded);
         let failed = requests.each(("cancelling", ROWS_AT_ONCE), open, |it| cancel(requests, it));
         let is_recorded = !failed.await?.contains(&false) && self.recorded.commit(draft).await?;
         self.amends.take_if(|_| is_recorded);
         Ok((!is_recorded).then_some(Round::Overtaken))
+    }
+
+    /// Of two runs that hold their money and store the same row together, at least one sees the other now.
+    async fn check_rivals(&mut self) -> Result<Option<Stop>, Error> {
+        if self.run.again {
+            return Ok(None);
+        }
+        match self.plan.check_repeats(&self.recorded, |it| it.was_first).await? {
+            None => self.check_namesakes().await,
+            stop => Ok(stop),
+        }
     }
 
     /// Rows stay due if their payer cannot go on, or once no row has been answered for a whole deadline.
@@ -328,9 +323,7 @@ impl<'a> Driver<'a> {
                 if progress().0.elapsed() >= client.deadline() || progress().1.contains(&payer) {
                     return Ok(());
                 }
-                let hold = holds[&payer].active_key().expect("it is secured").clone();
-                let capture =
-                    line.row.payment.clone().with_capture(Some(Capture { hold, keep: true }));
+                let capture = holds[&payer].capture(line.row.payment.clone());
                 // A debit is not enough, since a payee can close or fill up just after any check.
                 let send = || {
                     client.submit_for_acknowledgment(capture.clone(), Tier::Safe, false, Vec::new())

@@ -6,9 +6,8 @@ use tollgate_ledger::{Fact, Key, RunRow, Transfer, TransferId, WalletId};
 use tollgate_wire::{Refusal, Request};
 
 use super::{
-    Payment, Run, Stop,
-    holds::run_of,
-    keys,
+    Payment, Run, Stop, keys,
+    origin::Origin,
     plan::{Plan, gist},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests, unless_hidden, without_effect},
@@ -88,7 +87,8 @@ impl Label {
 }
 
 impl Plan {
-    /// Stops a run that is not recorded if an earlier release has paid one of its due rows from another wallet.
+    /// Stops a run that is not recorded if an earlier release has paid one of its due rows from another wallet, or if
+    /// nothing tells whose row such a payment was.
     ///
     /// The payees' histories name such wallets. A token that cannot read those tries the wallets that it may pay from.
     pub async fn check_former_payers(
@@ -127,9 +127,9 @@ impl Plan {
             }
         }
 
-        // What a row's own payer has paid under its key has been looked up already.
+        // The rows' own IDs have been looked up already.
         let known = HashSet::<_>::from_iter(self.lines.iter().map(|it| &it.row.payment.id));
-        suspects.retain(|(id, row)| id.wallet != row.payment.id.wallet && !known.contains(id));
+        suspects.retain(|(id, _)| !known.contains(id));
         let hold_of = |(id, row): (TransferId, &RunRow)| {
             let wanted = gist(&row.payment);
             async move {
@@ -139,14 +139,14 @@ impl Plan {
                     |it: &Transfer| it.kind == wanted.0 && !has_keys || gist(it) == wanted;
                 let key = paid
                     .map(|it| it.transfer)
-                    .filter(is_like)
+                    .filter(|it| it.run().is_none() && is_like(it))
                     .and_then(|it| it.capture().map(|capture| capture.hold.clone()));
                 Ok(key.map(|key| TransferId { wallet: id.wallet, key }))
             }
         };
         let holds = requests.each(("checking", ROWS_AT_ONCE), suspects, hold_of).await?;
         for id in HashSet::<_>::from_iter(holds.into_iter().flatten()) {
-            if look_up(requests, &id).await?.is_some_and(|it| run_of(&it.transfer).is_none()) {
+            if matches!(Origin::find(requests, &id).await?, Origin::Nobody | Origin::Lost) {
                 return Ok(Some(Stop::DiffersFromUnrecorded(id.wallet)));
             }
         }

@@ -8,22 +8,20 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use tollgate_ledger::{
-    Amount, Key, Kind, Reason, Reference, RunId, Transfer, TransferId, VERSION_20, Version,
-    WalletId,
+    Amount, Capture, Key, Kind, Reason, Reference, RunId, Transfer, TransferId, VERSION_20,
+    Version, WalletId,
 };
 use tollgate_wire::Refusal;
 
 use super::{
-    claims,
+    claims::{self, Claimant},
     earlier::KeyedRows,
     keys,
-    requests::{ROWS_AT_ONCE, Requests, is_barred},
+    origin::run_of,
+    requests::{Requests, is_barred},
 };
 use crate::{Error, Outcome, authorization};
 
-const LABEL: &str = "payroll run ";
-/// Ends the label of a call that [claims] its keys.
-const CLAIMING: &str = "+";
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Holds {
@@ -45,6 +43,8 @@ pub struct Holds {
     /// Whether this call has made it, and whether it then had an earlier call's money.
     pub is_own: bool,
     has_inherited: bool,
+    /// Whether this call's latest hold names the run, as its captures then must.
+    names_run: bool,
     /// Whether another call has made it since this one first looked.
     is_overtaken: bool,
     is_surveyed: bool,
@@ -58,42 +58,11 @@ pub struct Holds {
     pub barred: Option<Error>,
 }
 
-/// A run with the same name and another owner, which has paid from a wallet or is holding money there.
-pub struct Namesake {
-    pub payer: WalletId,
-    pub run: RunId,
-    pub stem: Key,
-}
-
 pub enum Secured {
     Held,
     Rejected(Reason),
     /// Another call is at work, and pays from this hold.
     Overtaken(TransferId),
-}
-
-/// The reference of one call's holds. Before version 20, nothing else says which run they are of.
-pub fn new_label(RunId { owner, name }: &RunId) -> Reference {
-    let (call, owner) = (rand::random::<u64>(), owner.map_or(0, WalletId::get));
-    format!("{LABEL}{name} of {owner} #{call:016x}{CLAIMING}")
-        .parse()
-        .expect("it has 119 bytes at most")
-}
-
-/// Whether version 19's command may have made this hold. That let the runs of several owners share their keys.
-pub fn may_be_shared(hold: &Transfer) -> bool {
-    hold.run().is_none() && !hold.reference().is_some_and(|it| it.as_str().ends_with(CLAIMING))
-}
-
-/// The run that this hold claims to be of. That is sure only if it is the hold's [`run`](Transfer::run). Before
-/// version 20 a run named itself in the reference alone, where whoever may pay from the wallet can write the same.
-pub fn run_of(hold: &Transfer) -> Option<RunId> {
-    if let Some(run) = hold.run() {
-        return Some(run.clone());
-    }
-    let (run, _) = hold.reference()?.as_str().strip_prefix(LABEL)?.rsplit_once(" #")?;
-    let (name, owner) = run.rsplit_once(" of ")?;
-    Some(RunId { owner: WalletId::new(owner.parse().ok()?), name: name.parse().ok()? })
 }
 
 fn remaining(hold: &Outcome) -> Amount {
@@ -110,7 +79,7 @@ fn granted_at(hold: &Outcome) -> Option<SystemTime> {
 
 /// What one run has had of a payer's holds.
 #[derive(Default)]
-struct Series {
+pub struct Series {
     /// How many keys of the last stem are used, by any run.
     count: u32,
     active: Option<Outcome>,
@@ -119,13 +88,13 @@ struct Series {
     barred: Option<Error>,
     /// Whether a hold under the last stem names a run.
     is_claimed: bool,
-    /// The other runs whose holds have paid or are active.
-    others: Vec<RunId>,
+    /// For each hold that has paid or is active, its run, which may be another.
+    pub begun: Vec<Claimant>,
 }
 
 impl Series {
     /// Reads from `stem` on, up to the stem that `run` has or may take, and gives that too.
-    async fn find(
+    pub async fn find(
         requests: Requests<'_>,
         (wallet, mut stem): (WalletId, Key),
         run: &RunId,
@@ -140,7 +109,7 @@ impl Series {
     /// Adds the holds that `run` has had under a stem, and says whether that is free for it to use.
     ///
     /// Version 19's command let runs share a stem, so every hold is asked whose it is.
-    async fn read(
+    pub async fn read(
         &mut self,
         requests: Requests<'_>,
         (wallet, stem): (WalletId, &Key),
@@ -162,14 +131,17 @@ impl Series {
         self.is_claimed = first.is_some();
         for hold in holds {
             let Some(state) = &hold.hold else { continue };
-            let other = run_of(&hold.transfer).or_else(|| first.clone()).filter(|it| it != run);
-            if other.is_some() {
-                let has_begun = state.released < hold.transfer.amount;
-                self.others.extend(other.filter(|it| has_begun && !self.others.contains(it)));
+            let (holder, unspent) = (
+                run_of(&hold.transfer).or_else(|| first.clone()),
+                state.remaining + state.released,
+            );
+            let captured = hold.transfer.amount - unspent;
+            let begun = holder.clone().filter(|_| state.released < hold.transfer.amount);
+            self.begun.extend(begun.map(|run| Claimant { run, has_paid: !captured.is_zero() }));
+            if holder.is_some_and(|it| it != *run) {
                 continue;
             }
-            self.unspent = state.remaining + state.released;
-            let captured = hold.transfer.amount - self.unspent;
+            self.unspent = unspent;
             *self.captured.get_or_insert(0) += u128::from(captured.0);
             self.active = Some(hold).filter(|it| !remaining(it).is_zero()).or(self.active.take());
         }
@@ -191,6 +163,7 @@ impl Holds {
             active: None,
             is_own: false,
             has_inherited: false,
+            names_run: false,
             is_overtaken: false,
             is_surveyed: false,
             found_granted_at: None,
@@ -210,6 +183,10 @@ impl Holds {
 
     pub fn held(&self) -> Amount {
         self.active.as_ref().map_or(Amount::ZERO, |(_, remaining)| *remaining)
+    }
+
+    pub fn has_paid(&self) -> bool {
+        self.captured > Some(0)
     }
 
     /// Whether all its money was free before this call.
@@ -243,25 +220,6 @@ impl Holds {
         Ok(())
     }
 
-    pub async fn namesakes(&self, requests: Requests<'_>) -> Result<Vec<Namesake>, Error> {
-        let (payer, name) = (self.payer, &self.run.name);
-        let mut first = Series::default();
-        first.read(requests, (payer, name), &self.run).await?;
-        let is_namesake = |it: &RunId| it.name == *name && *it != self.run;
-        let later = claims::read_list(requests, (payer, name)).await?;
-        let find = |run: RunId| async move {
-            let stem = (payer, keys::next_stem(name, run.owner));
-            let (series, stem) = Series::find(requests, stem, &run).await?;
-            let has_begun = series.captured > Some(0) || series.active.is_some();
-            Ok(has_begun.then_some(Namesake { payer, run, stem }))
-        };
-        let later = Vec::from_iter(later.into_iter().flatten().filter(is_namesake));
-        let later = requests.each(("finding holds", ROWS_AT_ONCE), later, find).await?;
-        let first = first.others.into_iter().filter(is_namesake);
-        let first = first.map(|run| Namesake { payer, run, stem: name.clone() });
-        Ok(first.chain(later.into_iter().flatten()).collect())
-    }
-
     fn request(&self, key: Key, sum: Amount, lifetime: Duration, version: Version) -> Transfer {
         authorization(self.id(key), sum, lifetime)
             .with_reference(Some(self.label.clone()))
@@ -277,10 +235,23 @@ impl Holds {
         self.request(key, Amount(1), POLL, version)
     }
 
+    /// A `row` as the capture of the active hold.
+    pub fn capture(&self, row: Transfer) -> Transfer {
+        let hold = self.active_key().expect("it is secured").clone();
+        let run = self.names_run.then(|| self.run.clone());
+        row.with_capture(Some(Capture { hold, keep: true })).with_run(run)
+    }
+
+    /// Puts the run on its name's list as one that has paid. Its label must say so.
+    pub async fn sign_as_recovered(&self, requests: Requests<'_>) -> Result<(), Error> {
+        let hold = |key| self.token_hold(key, VERSION_20);
+        claims::sign(requests, (self.payer, &self.run), true, hold).await
+    }
+
     async fn sign(&mut self, requests: Requests<'_>, version: Version) -> Result<(), Error> {
         if self.stem != self.run.name && !self.has_signed {
             let hold = |key| self.token_hold(key, version);
-            claims::sign(requests, (self.payer, &self.run), hold).await?;
+            claims::sign(requests, (self.payer, &self.run), false, hold).await?;
             self.has_signed = true;
         }
         Ok(())
@@ -329,6 +300,7 @@ impl Holds {
         (self.count, self.has_stem) = (self.count + 1, true);
         let Some(reason) = hold.status.reason() else {
             self.has_inherited |= old.is_some() && !self.is_own;
+            self.names_run = request.run().is_some();
             (self.active, self.is_own) = (Some((request.id.key, request.amount)), true);
             return Ok(Secured::Held);
         };

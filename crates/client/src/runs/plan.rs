@@ -9,10 +9,11 @@ use tollgate_ledger::{
 
 use super::{
     Payment, RowReport, RowState, Run,
-    holds::{Holds, Namesake, may_be_shared, run_of},
+    holds::Holds,
     keys,
+    origin::Origin,
     records::{Recorded, first_id},
-    requests::{ROWS_AT_ONCE, Requests, is_barred, unless_hidden},
+    requests::{ROWS_AT_ONCE, Requests, is_barred},
 };
 use crate::{Error, Outcome};
 
@@ -28,8 +29,15 @@ pub struct Line {
     pub failure: Option<Box<RowReport>>,
     /// What the attempts that were looked up have taken from holds.
     pub captured: u128,
-    /// The hold that the present attempt has drawn on.
-    hold: Option<TransferId>,
+    /// What tells whose row the payment under its present ID is.
+    clue: Option<Clue>,
+}
+
+#[derive(Clone)]
+enum Clue {
+    Run(Box<RunId>),
+    /// The payment names no run, and has drawn on this hold.
+    Hold(TransferId),
 }
 
 /// The rows that this call has paid in its earlier rounds.
@@ -56,7 +64,7 @@ pub fn gist(payment: &Transfer) -> Gist {
 impl Line {
     fn new(row: RunRow, is_new: bool) -> Self {
         let state = RowState::Due;
-        Self { row, state, is_new, failure: None, captured: 0, hold: None }
+        Self { row, state, is_new, failure: None, captured: 0, clue: None }
     }
 
     pub fn payer(&self) -> WalletId {
@@ -120,7 +128,10 @@ impl Line {
                 self.captured += u128::from(transfer.amount.0);
             }
             if status.reason().is_none() || !transfer.legs().is_empty() {
-                self.hold = transfer.captured_hold();
+                self.clue = match transfer.run() {
+                    Some(run) => Some(Clue::Run(run.clone().into())),
+                    None => transfer.captured_hold().map(Clue::Hold),
+                };
                 self.state = match gist(&transfer) == gist(&self.row.payment) {
                     true => RowState::Earlier(status),
                     false => RowState::KeyUsed(transfer.into()),
@@ -133,12 +144,18 @@ impl Line {
         }
     }
 
-    /// The run of another owner whose row has used this one's key, by drawing on that run's `hold`.
-    fn taker(&self, hold: &Transfer, id: &RunId) -> Option<RunId> {
-        // Version 19's command recorded a like row of such a run as its own. To disown it could pay it twice.
-        let is_adopted =
-            !self.is_new && may_be_shared(hold) && matches!(self.state, RowState::Earlier(_));
-        run_of(hold).filter(|it| it.owner != id.owner && !is_adopted)
+    /// What it is to the run `id` if the payment under its ID, which has this `origin`, may be another's.
+    fn disowned(&self, origin: Origin, id: &RunId) -> Option<RowState> {
+        let is_alike = matches!(self.state, RowState::Earlier(_));
+        match origin {
+            // Version 19's command recorded a like row of such a run as its own. To disown it could pay it twice.
+            Origin::Shared(_) if is_alike && !self.is_new => None,
+            Origin::Run(run) | Origin::Shared(run) => {
+                (run.owner != id.owner).then_some(RowState::Taken(run))
+            }
+            Origin::Lost => (is_alike && self.is_new).then_some(RowState::Orphan),
+            Origin::Nobody => None,
+        }
     }
 }
 
@@ -161,21 +178,29 @@ impl Surveyor<'_> {
             requests
                 .each(("checking", ROWS_AT_ONCE), all, |it| it.survey(requests, paid, is_first))
                 .await?;
-            let holds = HashSet::<_>::from_iter(lines.iter().filter_map(|it| it.hold.clone()));
-            let look_up =
-                |id: TransferId| async move { unless_hidden(requests.look_up(&id).await) };
-            let found = requests.each(("finding holds", ROWS_AT_ONCE), holds, look_up).await?;
-            let holds = found.into_iter().flatten().map(|it| (it.transfer.id.clone(), it.transfer));
-            let holds = HashMap::<_, _>::from_iter(holds);
+            let holds = HashSet::<_>::from_iter(lines.iter().filter_map(|it| match &it.clue {
+                Some(Clue::Hold(id)) => Some(id.clone()),
+                Some(Clue::Run(_)) | None => None,
+            }));
+            let find = |id: TransferId| async move {
+                Origin::find(requests, &id).await.map(|it| (id, it))
+            };
+            let found = requests.each(("finding holds", ROWS_AT_ONCE), holds, find).await?;
+            let by_hold = HashMap::<_, _>::from_iter(found);
             lines.retain_mut(|line| {
-                let hold = line.hold.take().and_then(|it| holds.get(&it));
-                let Some(taker) = hold.and_then(|it| line.taker(it, id)) else { return false };
-                (line.state, line.captured) = (RowState::Taken(taker), 0);
-                if passes_taken {
+                let origin = match line.clue.take() {
+                    Some(Clue::Run(run)) => Origin::Run(*run),
+                    Some(Clue::Hold(id)) => by_hold[&id].clone(),
+                    None => Origin::Nobody,
+                };
+                let Some(state) = line.disowned(origin, id) else { return false };
+                let passes = passes_taken && matches!(state, RowState::Taken(_));
+                (line.state, line.captured) = (state, 0);
+                if passes {
                     line.state = RowState::Due;
                     line.go_to(line.row.attempt + 1);
                 }
-                passes_taken
+                passes
             });
         }
         Ok(())
@@ -212,17 +237,18 @@ impl Plan {
         Ok(plan)
     }
 
-    /// The places of those rows whose like a `namesake` has paid.
-    pub async fn paid_by(
+    /// Those `places` whose like is paid under the keys that have the run's name as their stem.
+    pub async fn paid_under_name(
+        &self,
         requests: Requests<'_>,
         run: &Run,
-        namesake: &Namesake,
+        places: &[usize],
     ) -> Result<Vec<usize>, Error> {
-        let places = (0..run.rows.len()).filter(|&it| run.rows[it].from == namesake.payer);
-        let places = Vec::from_iter(places);
         let part =
             Run::new(run.id.clone(), places.iter().map(|&it| run.rows[it].clone()).collect());
-        let lines = Self::matching(&part, Vec::new(), |_| &namesake.stem).lines;
+        let lines = Self::matching(&part, Vec::new(), |_| &run.id.name).lines;
+        let own = HashSet::<_>::from_iter(self.lines.iter().map(|it| first_id(&it.row)));
+        let lines = lines.into_iter().filter(|it| !own.contains(&it.row.payment.id));
         let survey = |mut line: Line| async move {
             line.survey(requests, &Paid::new(), |_| false).await?;
             Ok(match &line.state {
@@ -233,8 +259,8 @@ impl Plan {
         let found = requests.each(("checking", ROWS_AT_ONCE), lines, survey).await?;
         // An amendment may have numbered a payee's rows in another order.
         let paid = HashSet::<_>::from_iter(found.into_iter().flatten());
-        let is_paid = |&it: &usize| paid.contains(&gist(&run.rows[it].under(run.id.name.clone())));
-        Ok(places.into_iter().filter(is_paid).collect())
+        let is_paid = |&it: &usize| paid.contains(&gist(&self.lines[it].row.payment));
+        Ok(places.iter().copied().filter(is_paid).collect())
     }
 
     /// Pairs each wanted row with a `recorded` one if it can, and gives the others their first keys.

@@ -147,9 +147,10 @@ impl<'a> Recorded<'a> {
     }
 
     /// The rows for those `paid` captures that it lacks. A later attempt at one of its rows takes that one's place,
-    /// and an earlier one has failed.
+    /// and an earlier one has failed. A row that was withdrawn may have come back under the attempt that it had then.
     fn rows_lacked(&self, mut paid: Vec<Transfer>) -> Vec<RunRow> {
-        let known = HashSet::<_>::from_iter(self.rows.values().map(|it| &it.payment.id));
+        let present = self.rows.values().filter(|it| !it.is_withdrawn);
+        let known = HashSet::<_>::from_iter(present.map(|it| &it.payment.id));
         paid.retain(|it| !known.contains(&it.id));
         let mut attempts = HashMap::new();
         for row in self.rows.values().filter(|_| !paid.is_empty()) {
@@ -157,7 +158,7 @@ impl<'a> Recorded<'a> {
                 let key = keys::of_attempt(&row.first_key, attempt);
                 let id = TransferId { wallet: row.payment.id.wallet, key };
                 attempts
-                    .insert(id, (attempt > row.attempt).then(|| (row.first_key.clone(), attempt)));
+                    .insert(id, (attempt >= row.attempt).then(|| (row.first_key.clone(), attempt)));
             }
         }
         let row = |capture: Transfer| {

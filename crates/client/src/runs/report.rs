@@ -49,6 +49,8 @@ pub enum RowState {
     KeyUsed(Box<Transfer>),
     /// Its key has paid a row of this run, which has another owner.
     Taken(RunId),
+    /// Its key has paid its like before version 20, and a disaster has taken what told whose row that was.
+    Orphan,
     /// The run with this name has had a row with the same payee, amount and reference.
     Repeats(Key),
 }
@@ -62,6 +64,8 @@ pub enum Stop {
     PaidRowDiffers,
     /// Another owner's run has paid under some of the rows' own keys.
     KeysTaken,
+    /// Some rows' keys have paid their like, and nothing tells for which run.
+    Orphans,
     /// The amendment is of a revision that is not the latest.
     StaleAmendment,
     /// There is no run to amend. Its name or its owner may be mistyped.
@@ -128,7 +132,8 @@ impl RowState {
             | Self::Moved(_)
             | Self::Cancelled
             | Self::KeyUsed(_)
-            | Self::Taken(_) => "conflict",
+            | Self::Taken(_)
+            | Self::Orphan => "conflict",
             Self::Repeats(_) => "repeat",
         }
     }
@@ -151,6 +156,7 @@ impl RowState {
                 None => "its key belongs to another kind of transfer".into(),
             },
             Self::Taken(run) => format!("its key has paid a row of run {run}"),
+            Self::Orphan => "its key has paid the same, for a payroll that is not known".into(),
             Self::Repeats(run) => format!("run {run} has the same payee, amount and reference"),
         })
     }
@@ -167,6 +173,10 @@ impl fmt::Display for Stop {
             Self::KeysTaken => f.write_str(
                 "a run of another owner has paid under some of these keys. If that is this payroll, \
                  give the owner that it had. If these are new payments, give them other keys",
+            ),
+            Self::Orphans => f.write_str(
+                "a recovery could not tell which payroll some payments under these keys were for. Check \
+                 whether they were for this one, and put only the unpaid rows in a run with a new name",
             ),
             Self::StaleAmendment => {
                 f.write_str("the run has another revision than the one that this would amend")

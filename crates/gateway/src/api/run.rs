@@ -176,7 +176,9 @@ impl Run {
             Some(Stop::Unpayable | Stop::Unfunded { .. } | Stop::Barred) => {
                 (if has_paid { RunStatus::Incomplete } else { RunStatus::Declined }, "")
             }
-            Some(Stop::PaidRowDiffers | Stop::KeysTaken) => (RunStatus::Conflict, ""),
+            Some(Stop::PaidRowDiffers | Stop::KeysTaken | Stop::Orphans) => {
+                (RunStatus::Conflict, "")
+            }
             Some(Stop::NothingToAmend) => (RunStatus::Conflict, "; check `name` and `owner`"),
             Some(Stop::Differs | Stop::StaleAmendment) => {
                 (RunStatus::Conflict, "; to replace its unpaid rows, send its revision as `amend`")

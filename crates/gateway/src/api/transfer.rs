@@ -325,7 +325,7 @@ pub struct Movement {
     /// With `replaces`: whether it may add free money.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub may_grow: Option<bool>,
-    /// For a hold that a run has made: that run.
+    /// For a hold or a payment that a run has made: that run.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub run: Option<Box<RunName>>,
     /// True if it pays what its payer had. `amount` is then what it pays, unless it was rejected.

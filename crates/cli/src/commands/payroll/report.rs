@@ -128,6 +128,7 @@ fn advice(stop: &Stop) -> &'static str {
         Stop::Contended | Stop::Failed(_) => ". Run the same command again to finish",
         Stop::PaidRowDiffers
         | Stop::KeysTaken
+        | Stop::Orphans
         | Stop::Unpayable
         | Stop::Unfunded { .. }
         | Stop::Barred => "",

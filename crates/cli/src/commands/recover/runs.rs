@@ -1,24 +1,26 @@
 //! Brings back the records of runs.
 //!
-//! A run is on its owner's shard, whose events may end before those of its payers. So each hold names its run, and a
-//! row that was paid from one is recorded again if the run lacks it. Before version 20 only a hold's reference did so,
-//! which anybody can write, so the operator must trust such a hold. If the hold is lost too, only its key or the operator
-//! can tell its run.
+//! A run is on its owner's shard, whose events may end before those of its payers. So each row's payment names its run,
+//! and is recorded again if the run lacks it. Before version 20 only its hold's reference did so, which anybody can
+//! write, so the operator must trust such a hold. If that hold is lost too, only its key or the operator can tell the run.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     str::FromStr,
 };
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::{
     Client, Error,
-    runs::{likely_run_of, run_of},
+    runs::{Origin, likely_run_of, run_of},
 };
 use tollgate_ledger::{Recovered, RunId, RunRecord, Step, Transfer, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use crate::output::{counted, warn};
+
+const PAYERS_AT_ONCE: usize = 64;
 
 /// The name of each run that was refused, and why.
 pub type Refused = Vec<(String, String)>;
@@ -67,7 +69,7 @@ pub struct Unrecorded {
     pub run: RunId,
     pub row: Transfer,
     pub hold: TransferId,
-    /// Whether it is sure that the run has made that hold.
+    /// Whether it is sure that the run has made that payment.
     pub is_trusted: bool,
 }
 
@@ -79,8 +81,8 @@ pub struct PaidRows {
     /// The other holds that have been recovered, while they are active.
     others: HashSet<TransferId>,
     captures: Vec<Transfer>,
-    /// The rows that the events record.
-    recorded: HashSet<TransferId>,
+    /// The rows that the events record, with their runs.
+    recorded: HashMap<TransferId, RunId>,
 }
 
 impl PaidRows {
@@ -88,8 +90,11 @@ impl PaidRows {
     pub fn new(paid: Vec<(Transfer, Transfer)>, runs: &BTreeMap<RunId, Vec<RunRecord>>) -> Self {
         let (holds, captures): (Vec<_>, _) = paid.into_iter().unzip();
         let holds = holds.into_iter().map(|it| (it.id.clone(), it)).collect();
-        let rows = runs.values().flatten().flat_map(RunRecord::rows);
-        let recorded = rows.map(|it| it.payment.id.clone()).collect();
+        let mut recorded = HashMap::new();
+        for (run, records) in runs {
+            let rows = records.iter().flat_map(RunRecord::rows);
+            recorded.extend(rows.map(|it| (it.payment.id.clone(), run.clone())));
+        }
         Self { holds, captures, recorded, others: HashSet::new() }
     }
 
@@ -105,7 +110,7 @@ impl PaidRows {
                     self.holds.insert(first.id.clone(), first.clone());
                 }
                 (Step::Held(_), _) => _ = self.others.insert(first.id.clone()),
-                (_, Some(hold)) if !self.others.contains(&hold) => {
+                (_, Some(hold)) if first.run().is_some() || !self.others.contains(&hold) => {
                     let paid = parts.iter().filter(|(_, end)| !matches!(end, Step::Refunded(_)));
                     self.captures.extend(paid.map(|(part, _)| part.clone()));
                 }
@@ -117,31 +122,45 @@ impl PaidRows {
         }
     }
 
-    /// Gives the rows that their runs lack. If it `writes`, it first adds those whose holds are sure, `trusted` or lost.
+    /// Gives the rows that their runs lack. If it `writes`, it first adds those that name their runs, or whose holds are
+    /// `trusted` or lost, and brings back those runs' claims.
     pub async fn complete(
         mut self,
         client: &Client,
         trusted: &[Trusted],
         writes: bool,
     ) -> Result<(Doubts, Refused)> {
-        let holds = self.captures.iter().filter_map(Transfer::captured_hold);
+        let unnamed = self.captures.iter().filter(|it| it.run().is_none());
+        let holds = unnamed.filter_map(Transfer::captured_hold);
         let older = holds.filter(|it| !self.holds.contains_key(it)).collect();
         self.holds.extend(client.known_holds(older).await?);
         let trusted =
             HashMap::<_, _>::from_iter(trusted.iter().map(|Trusted(hold, run)| (hold, run)));
         let (mut runs, mut doubts) = (BTreeMap::<_, Vec<_>>::new(), Doubts::default());
+        let mut claims = BTreeMap::<_, BTreeSet<_>>::new();
         for row in self.captures {
             let Some(hold) = row.captured_hold() else { continue };
-            let (run, is_trusted) = match (self.holds.get(&hold), trusted.get(&hold)) {
-                (Some(it), word) => (run_of(it), it.run().is_some() || word.is_some()),
-                (None, _) if !writes || self.recorded.contains(&row.id) => continue,
-                (None, Some(Some(run))) => (Some(run.clone()), true),
-                (None, _) => {
-                    let guess = doubts.lost_holds.entry(hold.clone());
-                    (guess.or_insert_with_key(likely_run_of).clone(), true)
+            let origin = Origin::by_hold(self.holds.get(&hold));
+            let (run, is_trusted) = match (row.run(), origin, trusted.get(&hold)) {
+                (Some(run), ..) => (run.clone(), true),
+                (None, Origin::Run(run) | Origin::Shared(run), word) => (run, word.is_some()),
+                (None, Origin::Nobody, _) => continue,
+                // It was made by hand, or an earlier recovery has dealt with it before its hold's key was used again.
+                (None, Origin::Lost, _) if self.holds.contains_key(&hold) => continue,
+                (None, Origin::Lost, _) if !writes => continue,
+                (None, Origin::Lost, Some(Some(run))) => (run.clone(), true),
+                (None, Origin::Lost, _) => {
+                    let run = self.recorded.get(&row.id).cloned().or_else(|| {
+                        let guess = doubts.lost_holds.entry(hold.clone());
+                        guess.or_insert_with_key(likely_run_of).clone()
+                    });
+                    let Some(run) = run else { continue };
+                    (run, true)
                 }
             };
-            let Some(run) = run else { continue };
+            if writes && is_trusted {
+                claims.entry((hold.wallet, run.name.clone())).or_default().insert(run.owner);
+            }
             runs.entry(run.clone()).or_default().push(Unrecorded { run, row, hold, is_trusted });
         }
         let mut refused = Vec::new();
@@ -151,6 +170,12 @@ impl PaidRows {
                 Err(error) => refused.extend(refusal(&id, error)?),
             }
         }
+        let claim = async |((payer, name), owners)| {
+            let result = client.recover_claims((payer, &name), owners).await;
+            result.map_or_else(|error| refusal(&RunId { owner: None, name }, error), |()| Ok(None))
+        };
+        let results = stream::iter(claims).map(claim).buffer_unordered(PAYERS_AT_ONCE);
+        refused.extend(results.try_collect::<Vec<_>>().await?.into_iter().flatten());
         Ok((doubts, refused))
     }
 }

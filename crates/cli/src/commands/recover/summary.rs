@@ -102,8 +102,8 @@ impl Summary<'_> {
         }
         if !self.runs.lost_holds.is_empty() {
             advice.push(
-                "Only a hold tells which payroll its payments are rows of. If a lost one was of another payroll than is \
-                 shown, repeat this with --trust-hold ID=NAME@OWNER, or those rows can be paid again."
+                "Before version 20, only a hold told which payroll its payments were rows of. If a lost one was of another \
+                 payroll than is shown, repeat this with --trust-hold ID=NAME@OWNER, or those rows can be paid again."
                     .into(),
             );
         }

@@ -1,0 +1,94 @@
+//! Keeps a payroll from being paid again under a forgotten or mistyped owner.
+//!
+//! A *namesake* has the same name and another owner, and has begun in one of the same payers. Two owners are two
+//! firms, unless the other has had one of these very rows. If only one of the two has an owner, they may be one firm.
+
+use std::collections::{BTreeMap, HashSet};
+
+use tollgate_ledger::{Key, RunId, WalletId};
+use tollgate_wire::Refusal;
+
+use super::{
+    RowState, Run, Stop, claims,
+    holds::Holds,
+    keys,
+    plan::Plan,
+    records::Recorded,
+    requests::{ROWS_AT_ONCE, Requests},
+};
+use crate::Error;
+
+impl Plan {
+    /// Stops it if it may be the same payroll as a namesake.
+    pub async fn check_namesakes(
+        &mut self,
+        requests: Requests<'_>,
+        (run, revision): (&Run, u32),
+        holds: &BTreeMap<WalletId, Holds>,
+    ) -> Result<Option<Stop>, Error> {
+        // Once a run has paid from a wallet, its namesakes there compare their rows with those that it has recorded.
+        let mut by_payer = BTreeMap::<_, Vec<_>>::new();
+        for (place, line) in self.lines.iter().enumerate() {
+            if line.is_due() && (line.is_new || !holds[&line.payer()].has_paid()) {
+                by_payer.entry(line.payer()).or_default().push(place);
+            }
+        }
+        let find = |payer| async move {
+            let mut seen = HashSet::from([run.id.owner]);
+            let begun = claims::begun(requests, (payer, &run.id.name)).await?;
+            let others = begun.into_iter().filter(|it| seen.insert(it.run.owner));
+            Ok(Vec::from_iter(others.map(|it| (payer, it.run))))
+        };
+        let found = requests.each(("finding holds", ROWS_AT_ONCE), by_payer.keys().copied(), find);
+        let namesakes = Vec::from_iter(found.await?.into_iter().flatten());
+
+        let (this, by_payer) = (&*self, &by_payer);
+        let compare = |(payer, other): (WalletId, RunId)| async move {
+            let repeats = this.repeats_in(requests, &other, &by_payer[&payer]).await?;
+            Ok((Stop::Namesake(payer, other), repeats))
+        };
+        let at_once = ROWS_AT_ONCE.div_ceil(by_payer.values().map(Vec::len).max().unwrap_or(1));
+        let mut found = requests.each(("comparing", at_once), namesakes.clone(), compare).await?;
+        // Under a retention, the index can lose a row of version 19 before its run ends.
+        if run.id.name.date_ms() > 0 {
+            for of_payer in namesakes.chunk_by(|a, b| a.0 == b.0) {
+                let (payer, first) = of_payer[0].clone();
+                let places = self.paid_under_name(requests, run, &by_payer[&payer]).await?;
+                let repeats = places.into_iter().map(|it| (it, run.id.name.clone())).collect();
+                found.push((Stop::Namesake(payer, first), Some(repeats)));
+            }
+        }
+        if let Some((stop, repeats)) =
+            found.into_iter().find(|(_, it)| it.as_ref().is_none_or(|it| !it.is_empty()))
+        {
+            for (place, name) in repeats.into_iter().flatten() {
+                self.lines[place].state = RowState::Repeats(name);
+            }
+            return Ok(Some(stop));
+        }
+        let is_settled = revision > 0 && self.lines.iter().any(|it| it.state.is_debited());
+        let ownerless = namesakes.into_iter().find(|(_, it)| it.owner.and(run.id.owner).is_none());
+        Ok(ownerless.filter(|_| !is_settled).map(|(payer, other)| Stop::Namesake(payer, other)))
+    }
+
+    /// Those `places` whose like a run of the `other`'s owner has had, each with that run's name. It gives none if
+    /// this token is not told, as by a server of an earlier release.
+    async fn repeats_in(
+        &self,
+        requests: Requests<'_>,
+        other: &RunId,
+        places: &[usize],
+    ) -> Result<Option<Vec<(usize, Key)>>, Error> {
+        // A run is no repeat of itself, so this asks as another.
+        let asker = RunId { owner: other.owner, name: keys::of_namesake(&other.name, 0) };
+        let rows = Vec::from_iter(places.iter().map(|&it| self.lines[it].row.clone()));
+        let found = match Recorded::new(requests, &asker).find_repeats(&rows).await {
+            Err(it) if matches!(it.refusal(), Some(Refusal::OutOfRange(_))) => {
+                // A run without an owner is dealt with whatever its rows are.
+                return Ok(other.owner.is_none().then(Vec::new));
+            }
+            found => found?,
+        };
+        Ok(Some(places.iter().zip(found).filter_map(|(&at, it)| Some((at, it?.run))).collect()))
+    }
+}
