@@ -67,7 +67,7 @@ pub enum RunRecord {
 /// What one event says of a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RunEntry {
-    /// A page begins. The next events are its rows.
+    /// A page begins. The next events are its rows. Some may then come again, to be found by a second ID.
     Page {
         draft: u64,
         number: u32,
@@ -255,11 +255,15 @@ impl Books {
                 RunEntry::Revision { number, draft, pages }
             }
         };
-        let rows = record.rows().iter().map(|row| {
+        let (mut facts, mut repeats) = (vec![fact(head, Some(run.index_id(record.slot())))], Vec::new());
+        for row in record.rows() {
             let file = || self.file_row(run, &row.payment, archive, claimed);
-            fact(RunEntry::Row(row.clone()), (!row.is_withdrawn).then(file).flatten())
-        });
-        [fact(head, Some(run.index_id(record.slot())))].into_iter().chain(rows).collect()
+            let mut ids = (!row.is_withdrawn).then(file).into_iter().flatten();
+            facts.push(fact(RunEntry::Row(row.clone()), ids.next()));
+            repeats.extend(ids.map(|id| fact(RunEntry::Row(row.clone()), Some(id))));
+        }
+        facts.append(&mut repeats);
+        facts
     }
 
     /// The leader has checked that the slot is empty. Old books could not repeat that check on an archive

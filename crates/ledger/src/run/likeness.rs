@@ -5,7 +5,9 @@
 //!
 //! With a retention the index takes only dated IDs, and drops them by their dates. But a reader cannot know
 //! the date of another run. So rows are filed under [`LASTING`] IDs, which stay for as long as their events do.
-//! Those are forgotten oldest first, so there are more places for any payer, and later rows take over old ones.
+//! Those are forgotten oldest first, so a row that finds the first places taken must still outlast them. It takes
+//! over the older of two more places for any payer, and the older of its payer's. The index finds an event by only
+//! one ID, so such a row has two events.
 
 use foldhash::HashMap;
 
@@ -20,7 +22,7 @@ const UNDATED: Filing = None;
 /// The filing of a row under a retention, from version 20.
 const LASTING: Filing = Some(0);
 /// What tells the places for any payer apart. Only lasting rows have more than the first two.
-const TAGS: [&str; 8] = ["", "/", "2", "3", "4", "5", "6", "7"];
+const TAGS: [&str; 4] = ["", "/", "2", "3"];
 /// The shortest [step](Books::likeness_step_ms).
 const STEP_MS_MIN: u64 = 1 << 10;
 
@@ -76,34 +78,36 @@ impl Books {
         filings.filter_map(other).min_by_key(|it| !it.was_first)
     }
 
-    /// Claims the ID that a new row is to be found by, unless the index has its like from this run, or no place.
+    /// Claims the IDs that a new row is to be found by. It gets none if the index has its like from this run, or no place.
     pub(super) fn file_row(
         &self,
         run: &RunId,
         payment: &Transfer,
         archive: &dyn Archive,
         claimed: &mut HashMap<TransferId, Key>,
-    ) -> Option<TransferId> {
-        let filing = self.filing()?;
+    ) -> Vec<TransferId> {
+        let Some(filing) = self.filing() else { return Vec::new() };
         let mut places = Vec::new();
         for id in run.places(payment, filing) {
             let claimant = claimed.get(&id);
             let row = claimant.is_none().then(|| self.row_at(run, &id, archive)).flatten();
-            if claimant.or(row.as_ref().map(|it| &it.run)) == Some(&run.name) {
-                return None;
-            }
             let is_free = claimant.is_none() && row.is_none();
-            places.push(Place { id, is_free, row });
+            let is_own = claimant.or(row.as_ref().map(|it| &it.run)) == Some(&run.name);
+            if is_own {
+                return Vec::new();
+            }
+            places.push(Place { id, is_free, event: row.map(|it| it.event) });
             if is_free && filing != LASTING {
                 break;
             }
         }
-        let place = match filing {
-            LASTING => lasting_place(&places),
-            _ => places.last().filter(|it| it.is_free),
-        }?;
-        claimed.insert(place.id.clone(), run.name.clone());
-        Some(place.id.clone())
+        let chosen = match filing {
+            LASTING => lasting_places(&places),
+            _ => Vec::from_iter(places.last().filter(|it| it.is_free)),
+        };
+        let ids = Vec::from_iter(chosen.into_iter().map(|it| it.id.clone()));
+        claimed.extend(ids.iter().map(|id| (id.clone(), run.name.clone())));
+        ids
     }
 
     /// How a new row is filed, if it can be.
@@ -151,18 +155,16 @@ impl Books {
 struct Place {
     id: TransferId,
     is_free: bool,
-    /// A place that is neither free nor has a row is claimed by a record that has not committed.
-    row: Option<Filed>,
+    /// That of its row. A place that is not free and has none is claimed by a record that has not committed.
+    event: Option<u64>,
 }
 
-/// A free place for any payer, or else the oldest whose payer has a later row there, which is kept for longer.
-/// Only if each of those places has another payer is the row filed under its own.
-fn lasting_place(places: &[Place]) -> Option<&Place> {
-    let (of_any, of_payer) = places.split_at(TAGS.len());
-    let rows = || of_any.iter().filter_map(|it| it.row.as_ref());
-    let is_outlasted = |row: &Filed| rows().any(|it| it.payer == row.payer && it.event > row.event);
-    let age = |place: &&Place| place.row.as_ref().map(|it| it.event);
-    let spare = of_any.iter().filter(|it| it.is_free || it.row.as_ref().is_some_and(is_outlasted));
-    let own = of_payer.iter().filter(|it| it.is_free || it.row.is_some());
-    spare.min_by_key(age).or_else(|| own.min_by_key(age))
+/// One of the first two places if that is free. Otherwise the older of each later pair.
+fn lasting_places(places: &[Place]) -> Vec<&Place> {
+    let (first, later) = places.split_at(2);
+    if let Some(free) = first.iter().find(|it| it.is_free) {
+        return vec![free];
+    }
+    let unclaimed = later.chunks(2).map(|it| it.iter().filter(|it| it.is_free || it.event.is_some()));
+    unclaimed.filter_map(|pair| pair.min_by_key(|it| it.event)).collect()
 }
