@@ -7,7 +7,9 @@ use std::{
 
 use futures::{Stream, stream};
 use tollgate_ledger::{Period, Reference, ShardId, Signed, Span, Version, WalletId};
-use tollgate_wire::{Order, Refusal, Reply, Request, Statement, StatementQuery};
+use tollgate_wire::{
+    Order, Refusal, Reply, Request, Statement, StatementQuery, upgrade::VersionStatus,
+};
 
 use crate::{Client, Error};
 
@@ -132,8 +134,13 @@ impl Client {
 
     /// The version that is active on a shard.
     pub async fn active_version(&self, shard: ShardId) -> Result<Version, Error> {
+        Ok(self.version_status(shard).await?.stage.active)
+    }
+
+    /// The versions of a shard's books, and of its leader's program.
+    pub(crate) async fn version_status(&self, shard: ShardId) -> Result<VersionStatus, Error> {
         match self.insist(shard, Request::Status).await? {
-            Reply::Status(status) => Ok(status.versions.stage.active),
+            Reply::Status(status) => Ok(status.versions),
             _ => Err(Error::wrong_reply()),
         }
     }

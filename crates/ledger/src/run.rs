@@ -221,20 +221,19 @@ impl Books {
         slot: RunSlot,
         archive: &dyn Archive,
     ) -> Option<RunRecord> {
-        let first = self.find(run.mark(), &run.index_id(slot), archive)?;
+        let first = self.run_record_event(run, slot, archive)?;
         let mut facts = read_facts(first, 1 + RUN_PAGE_ROWS, archive).map(|it| it.entry);
         Some(RunRecord::gather(&mut facts).expect("the index leads to a whole record"))
     }
 
-    /// When the record in a slot was written, by the shard's clock.
-    pub fn run_record_date_ms(
+    /// The number of the first event of the record in a slot.
+    pub fn run_record_event(
         &self,
         run: &RunId,
         slot: RunSlot,
         archive: &dyn Archive,
     ) -> Option<u64> {
-        let first = self.find(run.mark(), &run.index_id(slot), archive)?;
-        Some(archive.read(first, 1).first()?.at_ms)
+        self.find(run.mark(), &run.index_id(slot), archive)
     }
 
     /// The facts that write a `record` into its empty slot. `claimed` has the names of the runs whose
@@ -255,7 +254,8 @@ impl Books {
                 RunEntry::Revision { number, draft, pages }
             }
         };
-        let (mut facts, mut repeats) = (vec![fact(head, Some(run.index_id(record.slot())))], Vec::new());
+        let (mut facts, mut repeats) =
+            (vec![fact(head, Some(run.index_id(record.slot())))], Vec::new());
         for row in record.rows() {
             let file = || self.file_row(run, &row.payment, archive, claimed);
             let mut ids = (!row.is_withdrawn).then(file).into_iter().flatten();

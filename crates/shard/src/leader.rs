@@ -43,6 +43,7 @@ use crate::{
     roll::{self, RollCalls},
     runs::Runs,
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
+    sightings::Sightings,
     speculating::{self, limits},
     speculator::Speculator,
     subscriptions::Subscriptions,
@@ -137,6 +138,12 @@ impl Leader {
             stirred: Some(now),
             intake: Intake::new(now),
         }
+    }
+
+    /// Begins with what its replica has seen before this term. Whatever that lacks is no younger than the term.
+    pub fn set_sightings(&mut self, earlier: Sightings) {
+        self.runs.sightings = earlier;
+        self.runs.sightings.push(self.last_event, self.polled_at);
     }
 
     /// Tells everyone who is still waiting to ask the next leader.
@@ -821,7 +828,10 @@ impl Leader {
             Op::Cut(_) => self.cuts.applied(cx.books, &self.commons.peers),
             Op::Reshard(_) => self.commons.pause.follow(cx.books, &mut self.commons.proposer),
             Op::Act(_) => self.admin.recorded(),
-            Op::Run(facts) => self.runs.applied(cx, facts),
+            Op::Run(facts) => {
+                self.runs.sightings.note(op, cx.books, cx.now);
+                self.runs.applied(cx, facts);
+            }
             Op::TrimGrants(..)
             | Op::Setbacks(_)
             | Op::By(_)
@@ -994,8 +1004,7 @@ impl Leader {
                 return self.holds.void(cx, &mut self.commons, &mut self.transfers, permit, id);
             }
             Request::Run(request) => {
-                let wall_ms = self.wall_ms_at(cx.now);
-                let parts = (&mut self.commons, &self.transfers, wall_ms);
+                let parts = (&mut self.commons, &self.transfers);
                 return self.runs.serve(cx, parts, permit, *request, cost);
             }
             Request::Bound(id, change, version) => {

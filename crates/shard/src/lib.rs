@@ -60,6 +60,7 @@ mod runs;
 mod scheduler;
 mod sharing;
 mod shelf;
+mod sightings;
 mod speculating;
 mod speculator;
 mod split;
@@ -83,4 +84,5 @@ pub use self::{
 pub use room::Room;
 pub use sharing::Sharing;
 pub use shelf::{Fetched, ShelfReader, Shelving};
+pub use sightings::Sightings;
 pub use tollgate_ledger::TokenId;

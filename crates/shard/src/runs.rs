@@ -16,6 +16,7 @@ use crate::{
     budgets::Permit,
     commons::Commons,
     scheduler::{Cost, ITEM_COST, LOOKUP_COST},
+    sightings::Sightings,
     transfers::Transfers,
 };
 
@@ -25,6 +26,7 @@ pub(crate) struct Runs {
     writers: VecDeque<Permit>,
     /// What the index will find those records and their rows by, each with its run's name.
     claimed: HashMap<TransferId, Key>,
+    pub sightings: Sightings,
 }
 
 impl Runs {
@@ -32,7 +34,7 @@ impl Runs {
     pub fn serve(
         &mut self,
         cx: &Context,
-        (commons, transfers, wall_ms): (&mut Commons, &Transfers, u64),
+        (commons, transfers): (&mut Commons, &Transfers),
         permit: Permit,
         request: RunRequest,
         cost: &mut Cost,
@@ -58,9 +60,9 @@ impl Runs {
                 return Ok(Some(Reply::RunRecord(record)));
             }
             RunAction::ReadAge(slot) => {
-                let date_ms = cx.books.run_record_date_ms(&run, slot, cx.archive);
-                let age_ms = wall_ms.saturating_sub(date_ms.ok_or(Refusal::NotFound)?);
-                return Ok(Some(Reply::Age(age_ms)));
+                let event = cx.books.run_record_event(&run, slot, cx.archive);
+                let age = self.sightings.age(event.ok_or(Refusal::NotFound)?, cx.now);
+                return Ok(Some(Reply::Age(age.as_millis() as u64)));
             }
             RunAction::FindRepeats(rows) => {
                 // With a retention, each row is looked for under dozens of dates.

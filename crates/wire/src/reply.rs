@@ -79,7 +79,7 @@ pub enum Reply {
     Group(Vec<Option<Answer>>),
     /// What a lookup would say of each, the first to expire first, and where this page ends unless it is the last.
     Holds(Vec<Answer>, Option<tollgate_ledger::Expiry>),
-    /// In milliseconds, by the leader's clock.
+    /// In milliseconds, by the leader's monotonic clock.
     Age(u64),
 }
 

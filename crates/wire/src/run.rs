@@ -27,7 +27,7 @@ pub enum RunAction {
     ReadOwnLimits,
     /// Does what `Read` does, for a recovery.
     Review(RunSlot),
-    /// Gives `Age`: how long ago the record in a slot was written. This needs version 20.
+    /// Gives `Age`: how long ago the record in a slot was written, at least. The server must speak version 20.
     ReadAge(RunSlot),
 }
 

@@ -97,7 +97,8 @@ impl<'a> Driver<'a> {
 
     /// The latest revision, or an earlier one if that came after `time`, as while the first request was held up.
     async fn revision_at(&self, time: Instant) -> Result<u32, Error> {
-        Ok(self.recorded.revision - u32::from(self.recorded.is_revised_since(time).await?))
+        let is_later = self.recorded.is_revised_since(time, self.run.rows.len()).await?;
+        Ok(self.recorded.revision - u32::from(is_later))
     }
 
     async fn rounds(&mut self) -> Result<Option<Stop>, Error> {

@@ -27,6 +27,9 @@ const LOOKUPS_AT_ONCE: usize = 256;
 const ATTEMPTS_UNRECORDED_MAX: u32 = 8;
 /// How often a revision's age is asked for, if the answers are too slow to settle it.
 const AGE_TRIES: usize = 8;
+/// How long a call that is not held up may take to read its rows and the run's.
+const PROMPT: Duration = Duration::from_secs(5);
+const PROMPT_PER_ROW: Duration = Duration::from_micros(50);
 
 /// A run, as far as it has been read.
 pub struct Recorded<'a> {
@@ -92,13 +95,17 @@ impl<'a> Recorded<'a> {
         Ok(self.revision > before)
     }
 
-    /// Whether the latest revision may have been recorded after `time`. Before version 20 that is not known.
+    /// Whether the latest revision may have been recorded after `time`, by a call with so many `rows`.
     ///
-    /// Only spans of time are compared, so this machine's clock need not agree with the leader's.
-    pub async fn is_revised_since(&self, time: Instant) -> Result<bool, Error> {
+    /// Only spans of monotonic time are compared, so no machine's date matters. A server of version 19 cannot
+    /// tell, and then only a call that has not been held up is believed.
+    pub async fn is_revised_since(&self, time: Instant, rows: usize) -> Result<bool, Error> {
         let shard = self.id.shard(self.requests.client.shard_map());
-        if self.revision == 0 || self.requests.version(shard).await? < VERSION_20 {
+        if self.revision == 0 {
             return Ok(false);
+        } else if self.requests.version_status(shard).await?.speaks.newest < VERSION_20 {
+            let rows = u32::try_from(rows + self.rows.len()).unwrap_or(u32::MAX);
+            return Ok(clock::now() - time > PROMPT + PROMPT_PER_ROW * rows);
         }
         for _ in 0..AGE_TRIES {
             let asked_at = clock::now();

@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Instant};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::task::coop::unconstrained;
 use tollgate_ledger::{ShardId, Tier, TransferId, Version, WalletId};
-use tollgate_wire::Refusal;
+use tollgate_wire::{Refusal, upgrade::VersionStatus};
 
 use super::Observer;
 use crate::{Client, Effect, Error, ErrorKind, Outcome};
@@ -82,6 +82,10 @@ impl<'a> Requests<'a> {
 
     pub async fn version(self, shard: ShardId) -> Result<Version, Error> {
         self.patiently(|| self.client.active_version(shard)).await.map_err(without_effect)
+    }
+
+    pub async fn version_status(self, shard: ShardId) -> Result<VersionStatus, Error> {
+        self.patiently(|| self.client.version_status(shard)).await.map_err(without_effect)
     }
 
     /// The committed outcome of an ID, unless it is unused.

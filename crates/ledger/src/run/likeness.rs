@@ -165,6 +165,7 @@ fn lasting_places(places: &[Place]) -> Vec<&Place> {
     if let Some(free) = first.iter().find(|it| it.is_free) {
         return vec![free];
     }
-    let unclaimed = later.chunks(2).map(|it| it.iter().filter(|it| it.is_free || it.event.is_some()));
+    let unclaimed =
+        later.chunks(2).map(|it| it.iter().filter(|it| it.is_free || it.event.is_some()));
     unclaimed.filter_map(|pair| pair.min_by_key(|it| it.event)).collect()
 }

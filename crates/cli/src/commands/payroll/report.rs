@@ -111,7 +111,7 @@ fn advice(stop: &Stop) -> &'static str {
             ". To replace its unpaid rows with this file's, add --amend. Only a new payroll may have a new --key"
         }
         Stop::StaleAmendment => {
-            ". It has changed meanwhile, so check that this file is still the latest"
+            ". It has changed meanwhile, or that cannot be ruled out. Run this again only if the file is still the latest"
         }
         Stop::NothingToAmend => {
             ". Give the --key and the --owner that the payroll first had. Only if it has paid nobody under any other, leave out --amend"
