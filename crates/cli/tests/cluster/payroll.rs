@@ -6,6 +6,7 @@ mod malformed;
 mod owners;
 mod reruns;
 mod runs;
+mod sequences;
 
 use std::fs;
 
