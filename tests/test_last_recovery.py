@@ -216,44 +216,6 @@ def test_an_overdraft_that_has_ended_funds_nothing(tmp_path, release):
         assert finals(new.client(), 1, 2, 4) == [0, 10, 90]
 
 
-UNNAMED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 600: nothing tells the run"
-)
-
-
-@pytest.mark.parametrize(
-    ("name", "is_named"),
-    [("jan", False), ("j" * 64, True), pytest.param("j" * 64, False, marks=UNNAMED)],
-    ids=["guessed", "named", "neither"],
-)
-def test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again(tmp_path, name, is_named):
-    """Bug 600. Only the payee's shard has the payroll. A long name's keys are hashes."""
-    row = {"from": 1, "to": 2, "amount": 30}
-    with Fleet(BINARY, tmp_path) as lost:
-        lost.found()
-        lost.run("wallet", "open", "1-2", "4")
-        for wallet in (1, 4):
-            post(lost, "issues", key="funds", to=wallet, amount=100)
-        lost.run("backup", "backup")
-        post(lost, "runs", name=name, owner=1, rows=[row])
-        lost.run("export", "lost")
-    keep_events(tmp_path, lambda it: it["shard"] == 2)
-
-    with restored(tmp_path) as new:
-        last_run = ["recover", "part.jsonl", "--past-gaps"]
-        [hold] = json.loads(new.refusal(3, *last_run, "--json").splitlines()[0])["lost_holds"]
-        if name == "jan":
-            assert hold == {"id": "1:jan.hold1", "run": "jan", "owner": 1}
-        if is_named:
-            new.run(*last_run, f"--trust-hold={hold['id']}={name}@1")
-        new.run("set", "--reset", "recovering")
-        with new.connect() as http:
-            again = {"name": name, "owner": 1, "rows": [row | {"from": 4}]}
-            assert http.post("/v1/runs", json=again).status_code == 409, "it is paid again"
-        post(new, "runs", **again, amend=1)
-        assert finals(new.client(), 1, 2, 4) == [70, 30, 100]
-
-
 @pytest.mark.parametrize("name", ["jan", "j" * 64], ids=["plain keys", "hashed keys"])
 @pytest.mark.parametrize("amount", [30, 20], ids=["a like row", "another row"])
 def test_a_recovered_retry_counts_for_one_row(tmp_path, name, amount):

@@ -1,6 +1,7 @@
 """Rolling upgrades, from the last release to this program, and from that to a made-up successor."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -342,3 +343,26 @@ def test_it_is_finalized_with_a_cluster_file_from_before_a_doubling(tmp_path):
             new.restart(machine)
             new.wait_until_healthy()
         assert new.report("upgrade", "finalize", "--cluster=first.toml")["state"] == "finalized"
+
+
+@pytest.mark.parametrize("has_new_servers", [True, False], ids=["new servers", "old servers"])
+def test_an_amendment_that_was_held_up_undoes_no_later_one_at_version_19(tmp_path, has_new_servers):
+    """Bug 593. An old server cannot tell a revision's age, so only a long delay shows."""
+    pay = ["transfer", "--from=1", "--key=jan"]
+    with founded(tmp_path, (build(LAST_RELEASE), BINARY)) as (_, new, _):
+        if has_new_servers:
+            new.restart("a", "b", "c")
+        with new.client() as ledger:
+            ledger.open_wallets(range(1, 5))
+            ledger.issue(key="funds", to=1, amount=100)
+        (tmp_path / "first.csv").write_text("to,amount\n2,10\n")
+        (tmp_path / "last.csv").write_text("to,amount\n2,10\n3,10\n")
+        new.run(*pay, "--csv=first.csv")
+        os.mkfifo(tmp_path / "slow.csv")
+        command = [BINARY, *pay, "--csv=slow.csv", "--amend"]
+        with subprocess.Popen(command, cwd=tmp_path, env=new._env()) as held_up:
+            with open(tmp_path / "slow.csv", "w") as file:
+                new.run(*pay, "--csv=last.csv", "--amend")
+                time.sleep(0 if has_new_servers else 6)
+                file.write("to,amount\n2,10\n3,10\n4,10\n")
+            assert held_up.wait(PATIENCE_S) == 3

@@ -1,8 +1,8 @@
 //! Runs are only events, which the index finds.
 
 use tollgate_ledger::{
-    Amount, Archive, Books, Kind, MemoryArchive, Op, PAGES, RunId, RunRecord, RunRow, RunSlot,
-    Stage, Transfer, VERSION_18, VERSION_19, VERSION_20, Version,
+    Amount, Archive, Books, Capture, Kind, MemoryArchive, Op, PAGES, RunId, RunRecord, RunRow,
+    RunSlot, Stage, Transfer, VERSION_18, VERSION_19, VERSION_20, Version, WalletId,
 };
 
 const HOUR: u64 = 3_600_000;
@@ -169,11 +169,32 @@ fn a_row_from_another_payer_is_found_after_the_runs_before_it_are_forgotten() {
     assert!(finds_last_of(&[11, 12, 13, 14, 15, 16, 17, 18]));
 }
 
-/// The part of bug 592 that has no fix, since the index finds an event by only one ID.
 #[test]
-#[should_panic(expected = "it is filed only under its own payer")]
 fn a_row_is_found_however_many_payers_have_had_its_like() {
-    assert!(finds_last_of(&Vec::from_iter(11..=19)), "it is filed only under its own payer");
+    for last in 11..40 {
+        assert!(finds_last_of(&Vec::from_iter(11..=last)), "it is filed only under its own payer");
+    }
+}
+
+#[test]
+fn each_payers_row_is_found_by_a_token_that_reads_only_that_payer() {
+    let mut shard = Shard::at(VERSION_20);
+    shard.apply(Op::Forget(1), NOW);
+    let row_of = |payer: u64| {
+        let mut row = row(5);
+        row.payment.id.wallet = payer.to_string().parse().unwrap();
+        row
+    };
+    for payer in 11..30 {
+        let page = RunRecord::Page { draft: 7, number: 0, rows: vec![row_of(payer), row(payer)] };
+        shard.write(&dated(NOW + payer), &page);
+        assert_eq!(shard.0.run_record(&dated(NOW + payer), page.slot(), &shard.1), Some(page));
+    }
+    for payer in 11..30 {
+        let (payment, is_own) = (row_of(payer).payment, |it: WalletId| it.get() == payer);
+        let found = shard.0.other_run_with(&dated(NOW), &payment, is_own, &shard.1);
+        assert_eq!(found.unwrap().run, dated(NOW + payer).name);
+    }
 }
 
 /// The part of bug 527 that has no fix, since a replica of version 19 would drop a lasting ID.
@@ -218,7 +239,7 @@ fn a_runs_events_keep_their_bytes() {
 }
 
 #[test]
-fn only_a_hold_names_a_run_and_that_keeps_its_bytes() {
+fn only_a_hold_or_a_capture_names_a_run_and_that_keeps_its_bytes() {
     let jan = Some(run(Some("3"), "jan"));
     let hold = Transfer::new("1:h".parse().unwrap(), Kind::Hold { expires_in_ms: 9 }, Amount(5));
     let hold = hold.with_run(jan.clone());
@@ -226,5 +247,10 @@ fn only_a_hold_names_a_run_and_that_keeps_its_bytes() {
     assert!(hex::encode(&bytes).ends_with("0109010301036a616e05"), "{}", hex::encode(&bytes));
     assert_eq!((hold.flaw(), hold.version()), (None, VERSION_20));
     assert_eq!(postcard::from_bytes(&bytes), Ok(hold));
-    assert!(row(5).payment.with_run(jan).flaw().is_some());
+    let payment = row(5).payment.with_run(jan);
+    assert!(payment.flaw().is_some());
+    let capture = payment.with_capture(Some(Capture { hold: "h".parse().unwrap(), keep: true }));
+    let bytes = hex::encode(postcard::to_stdvec(&capture).unwrap());
+    assert!(bytes.ends_with("02030101680109010301036a616e05"), "{bytes}");
+    assert_eq!((capture.flaw(), capture.version()), (None, VERSION_20));
 }

@@ -17,7 +17,7 @@ struct Bureau(Dev);
 
 impl Bureau {
     async fn new() -> Self {
-        let dev = Dev::start(2, 1).await;
+        let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
         dev.run("wallet open 90 900001-900003").await.says(0, "");
         dev.run("issue --to 90 --amount 1000 --key funds").await.says(0, "");
         Self(dev)
@@ -138,14 +138,44 @@ async fn a_mistyped_owner_does_not_pay_rows_that_an_amendment_has_numbered() {
     assert_eq!(finals(&bureau.0, 1).await, [400]);
 }
 
-/// Bug 616.
 #[tokio::test]
-#[should_panic(expected = "it is paid under both owners")]
 async fn a_mistyped_owner_does_not_pay_rows_that_had_keys_of_their_own() {
     let bureau = Bureau::new().await;
     bureau.pay("to,amount,key\n900001,300,salary\n", "--owner 1").await.says(0, "paid now: 1 row");
-    bureau.pay("to,amount\n900001,300\n", "--owner 77").await;
+    bureau.pay("to,amount\n900001,300\n", "--owner 77").await.says(3, "run jan of wallet 1");
     assert_eq!(finals(&bureau.0, 1).await, [300], "it is paid under both owners");
+}
+
+#[tokio::test]
+async fn a_namesakes_row_is_noticed_whatever_its_key_and_whoever_may_read_that_run() {
+    let bureau = Bureau::new().await;
+    bureau.pay("to,amount\n900001,100\n900001,300\n", "--owner 1").await.says(0, "");
+    let token = "token create firm --scopes read,transfer --wallets 77,90 --json";
+    let token = bureau.0.run(token).await.json()["token"].as_str().unwrap().to_owned();
+    for flags in ["--owner 77".into(), format!("--owner 77 --token {token}")] {
+        for text in ["to,amount\n900001,300\n", "to,amount,key\n900001,100,bonus\n"] {
+            bureau.pay(text, &flags).await.says(3, "row 1  repeat").says(3, "run jan of wallet 1");
+        }
+    }
+    // Other rows are another firm's, but it cannot add a namesake's row later either.
+    let (own, flags) = ("to,amount\n900002,5\n", format!("--owner 77 --token {token}"));
+    bureau.pay(own, &flags).await.says(0, "paid now: 1 row");
+    let both = format!("{own}900001,300\n");
+    bureau.pay(&both, &format!("{flags} --amend")).await.says(3, "row 2  repeat");
+    assert_eq!(finals(&bureau.0, 2).await, [400, 5]);
+}
+
+#[tokio::test]
+async fn of_two_namesakes_that_begin_together_at_most_one_pays_a_row() {
+    let (bureau, file) = (Bureau::new().await, File::new());
+    for name in 1..=20 {
+        let line =
+            file.pay(&format!("to,amount\n900001,{name}\n"), &format!("--from 90 --key {name}"));
+        let pay = async |owner| bureau.0.run(&format!("{line} --owner {owner}")).await.code;
+        let before = finals(&bureau.0, 1).await[0];
+        let codes = join_all([1, 2].map(pay)).await;
+        assert!(codes.contains(&Some(3)) && finals(&bureau.0, 1).await[0] <= before + name);
+    }
 }
 
 #[tokio::test]

@@ -7,12 +7,13 @@ use tempfile::TempDir;
 use tollgate_client::{authorization, new_key};
 use tollgate_ledger::{Amount, Key, RunId, WalletId};
 use tollgate_local::Action;
+use tollgate_wire::Node;
 use uuid::Builder;
 
 use super::{File, finals};
 use crate::{
     backup::replace,
-    harness::{Daemon, Dev, Ran, patiently, until},
+    harness::{Daemon, Dev, Ran, ShiftedClock, patiently, until},
 };
 
 const HEADER: &str = "from,to,amount\n";
@@ -442,11 +443,11 @@ async fn a_hold_names_its_run_only_for_a_token_that_reaches_the_owner() {
     }
 }
 
-#[tokio::test]
-async fn an_amending_command_that_was_held_up_does_not_undo_a_later_amendment() {
-    let (group, folder) = (Group::new().await, TempDir::new().unwrap());
+/// A command with `--amend` waits for its file, while another amends the run, and then this happens.
+async fn hold_up_an_amendment(group: &Group, meanwhile: impl Future<Output = ()>) {
+    let folder = TempDir::new().unwrap();
     group.pay("10,900001,10\n", "--key jan").await.says(0, "");
-    // The command waits for its file, and so has begun once that is open.
+    // The command has begun once its file is open.
     let path = folder.path().join("slow.csv");
     assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
     let line = format!("transfer --csv {} --key jan --amend", path.display());
@@ -454,11 +455,36 @@ async fn an_amending_command_that_was_held_up_does_not_undo_a_later_amendment() 
         let open = tokio::task::spawn_blocking(|| std::fs::File::create(path));
         let mut file = open.await.unwrap().unwrap();
         group.pay(ROWS, "--key jan --amend").await.says(0, "paid now: 1 row");
+        meanwhile.await;
         std::io::Write::write_all(&mut file, format!("{HEADER}{ROWS}10,900003,5\n").as_bytes())
             .unwrap();
     };
     tokio::join!(group.0.run(&line), amend).0.says(3, "It has changed meanwhile");
     assert_eq!(group.paid().await, [10, 20, 0]);
+}
+
+#[tokio::test]
+async fn an_amending_command_that_was_held_up_does_not_undo_a_later_amendment() {
+    hold_up_an_amendment(&Group::new().await, async {}).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_if_the_leaders_clock_is_set_forward() {
+    let clock = ShiftedClock::new("CLOCK_REALTIME");
+    let dev = Dev::start_with(1, 1, |config| config.binary = clock.binary()).await;
+    let (leader, group) = (dev.pid_of(Node { shard: 0, seat: 0 }).unwrap(), Group::of(dev).await);
+    hold_up_an_amendment(&group, async { clock.shift(leader, 3_600_000_000_000) }).await;
+}
+
+#[tokio::test]
+async fn an_amending_command_is_not_refused_because_it_has_waited_for_an_election() {
+    let group = Group::of(Dev::start(1, 3).await).await;
+    group.pay("10,900001,10\n", "--key jan").await.says(0, "");
+    for seat in 0..3 {
+        group.0.caught_up(Node { shard: 0, seat }).await;
+    }
+    group.0.fault(Action::KillLeader, 0).await.unwrap();
+    group.pay(ROWS, "--key jan --amend").await.says(0, "paid now: 1 row");
 }
 
 #[tokio::test]

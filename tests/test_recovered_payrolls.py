@@ -1,0 +1,124 @@
+"""Payrolls whose payer's shard has lost its events, so that their rows are made from credits."""
+
+import json
+from contextlib import contextmanager
+
+import pytest
+from conftest import BINARY
+from released.cluster import build
+from released.fleet import Fleet
+from test_last_recovery import keep_events, post, read_run
+from test_wallets import finals, restored
+
+LAST_RUN = ["recover", "part.jsonl", "--past-gaps"]
+LONG = "j" * 64
+of_both_releases = pytest.mark.parametrize(
+    "release", [None, "fc1cbfc0"], ids=["this release", "the last release"]
+)
+
+
+@contextmanager
+def losing(tmp_path, release, kept_shards):
+    """Wallets 2 and 4 have 100. The backup is from before the block, and the events from after."""
+    with Fleet(build(release) if release else BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-4", "6-7")
+        for wallet in (2, 4):
+            post(lost, "issues", key="funds", to=wallet, amount=100)
+        lost.run("backup", "backup")
+        yield lost
+        lost.run("export", "lost")
+    keep_events(tmp_path, lambda it: it["shard"] in kept_shards)
+
+
+def send(fleet, owner, payee, name="jan", payer=2, **more):
+    """Sends a run with one row of 30, and gives the answer's status code."""
+    run = {"name": name, "rows": [{"from": payer, "to": payee, "amount": 30}]}
+    with fleet.connect() as http:
+        return http.post(
+            "/v1/runs", json=run | more | ({"owner": owner} if owner else {})
+        ).status_code
+
+
+@of_both_releases
+def test_a_payroll_is_not_paid_again_after_a_namesake_has_taken_its_lost_holds_key(
+    tmp_path, release
+):
+    """Bug 614. The events have the owner's shard and the payee's."""
+    with losing(tmp_path, release, kept_shards=[0, 1]) as lost:
+        assert send(lost, 1, 3) == 200
+
+    with restored(tmp_path) as new:
+        new.run(*LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        assert send(new, 4, 6) == 200
+        assert read_run(new, "jan")[2] == [("2:jan.to3", "completed")]
+        assert send(new, 1, 3, again=True) == 200
+        assert finals(new.client(), 3, 6) == [30, 30]
+
+
+@of_both_releases
+def test_a_recovered_row_does_not_count_for_a_namesake(tmp_path, release):
+    """Bug 614. A payment of the last release does not name its run, so the namesake is refused."""
+    with losing(tmp_path, release, kept_shards=[0, 1]) as lost:
+        assert send(lost, 1, 3) == 200
+
+    with restored(tmp_path) as new:
+        new.run(*LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        assert send(new, 4, 3) == 409
+        answer = send(new, 4, 3, again=True)
+        assert (answer, finals(new.client(), 3)) == ((409, [30]) if release else (200, [60]))
+
+
+def test_a_recovered_run_is_found_by_its_namesakes(tmp_path):
+    """Bug 614. Its keys have its owner in them, because it came second."""
+    with losing(tmp_path, None, kept_shards=[0, 1]) as lost:
+        assert [send(lost, 4, 6), send(lost, 1, 3)] == [200, 200]
+
+    with restored(tmp_path) as new:
+        for _ in range(2):
+            new.run(*LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        assert [send(new, None, 3), send(new, 7, 3), send(new, None, 7)] == [409] * 3
+        assert finals(new.client(), 3, 7) == [30, 0]
+
+
+@pytest.mark.parametrize("name", ["jan", LONG], ids=["plain keys", "hashed keys"])
+def test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again(tmp_path, name):
+    """Bug 600. Only the payee's shard has the payroll."""
+    with losing(tmp_path, None, kept_shards=[0]) as lost:
+        assert send(lost, 1, 3, name) == 200
+
+    with restored(tmp_path) as new:
+        assert new.report(*LAST_RUN)["lost_holds"] == []
+        new.run("set", "--reset", "recovering")
+        assert read_run(new, name)[0] == "completed"
+        assert [send(new, 1, 3, name, payer=4), send(new, 1, 3, "Jan")] == [409, 409]
+        assert send(new, 1, 3, name, payer=4, amend=1) == 200
+        assert finals(new.client(), 2, 3, 4) == [70, 30, 100]
+
+
+@pytest.mark.parametrize(
+    ("name", "is_named"),
+    [("jan", False), (LONG, True), (LONG, False)],
+    ids=["guessed", "named", "neither"],
+)
+def test_nor_are_such_rows_of_the_last_release(tmp_path, name, is_named):
+    """Bug 600. They do not name their run, and a long name's keys are hashes."""
+    with losing(tmp_path, "fc1cbfc0", kept_shards=[0]) as lost:
+        assert send(lost, 2, 3, name) == 200
+
+    with restored(tmp_path) as new:
+        said = new.refusal(3, *LAST_RUN, "--json").splitlines()
+        [hold] = next(json.loads(it) for it in said if it.startswith("{"))["lost_holds"]
+        if name == "jan":
+            assert hold == {"id": "2:jan.hold1", "run": "jan", "owner": 2}
+        if is_named:
+            new.run(*LAST_RUN, f"--trust-hold={hold['id']}={name}@2")
+        new.run("set", "--reset", "recovering")
+        assert send(new, 2, 3, name, payer=4) == 409, "it is paid again"
+        is_known = is_named or name == "jan"
+        assert send(new, 2, 3, name) == (200 if is_known else 409)
+        assert send(new, 2, 3, name, payer=4, amend=1) == (200 if is_known else 409)
+        assert finals(new.client(), 2, 3, 4) == [70, 30, 100]
