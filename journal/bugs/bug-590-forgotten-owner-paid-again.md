@@ -15,4 +15,4 @@
 
 **Tests.** `a_try_that_was_declined_is_not_paid_once_its_file_was_paid_under_an_owner`, `every_firm_of_a_bureau_is_kept_from_paying_again_under_a_mistyped_owner` and `a_recorded_run_that_has_paid_nobody_still_notices_its_namesake`.
 
-**Cost.** Four more lookups for each payer. A later run leaves one cancelled hold in the payer's history, and without `--again` it looks up each of its rows once for each namesake.
+**Cost.** Four more lookups for each payer. A later run leaves one cancelled hold in the payer's history. [Bug 616](bug-616-mistyped-owner-and-other-keys.md) has changed how its rows are compared.

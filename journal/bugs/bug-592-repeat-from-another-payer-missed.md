@@ -6,10 +6,10 @@
 
 **Cause.** The two filled the row's places for any payer, so the third was filed only under its own.
 
-**Fix.** A lasting row has eight places for any payer. If none is free, it takes over the oldest row whose payer has a later one there.
+**First fix.** Eight places for any payer, of which a row took over the oldest whose payer had a later one there. That still missed a ninth payer. We thought that a whole fix needed a new format of the archive, since its index finds an event by only one ID.
 
-**Still open.** If eight different payers have the same row in runs that are still kept, a ninth is filed only under its own payer. To take over one of the eight would hide that row from a token which reads only its payer. A whole fix needs two IDs in the index for one event, which is a new format of the archive.
+**Fix.** The row gets a second event. One that finds the first two places taken is filed twice: in the older of two more places for any payer, and in the older of its payer's two. The second event follows the page, where no reader of the record looks.
 
-**Tests.** `a_row_from_another_payer_is_found_after_the_runs_before_it_are_forgotten`, and the expected failure `a_row_is_found_however_many_payers_have_had_its_like`.
+**Tests.** `a_row_from_another_payer_is_found_after_the_runs_before_it_are_forgotten`, `a_row_is_found_however_many_payers_have_had_its_like`, and `each_payers_row_is_found_by_a_token_that_reads_only_that_payer`.
 
-**Cost.** Under a retention, six more lookups for each row that is compared or recorded.
+**Cost.** Under a retention, one more event for a row that two kept runs have had already, which streams show. Each row takes six lookups, where the first fix took ten.

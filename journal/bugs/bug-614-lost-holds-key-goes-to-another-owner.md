@@ -1,6 +1,6 @@
-# Bug 614: after a last run, a lost hold's key goes to another owner's payroll (open)
+# Bug 614: after a last run, a lost hold's key goes to another owner's payroll
 
-**Found by** an independent tester of the recovery's fixes (a model). It still shows with the fix of [bug 600](bug-600-rows-recovered-without-their-hold.md), which is about a run whose record is lost too.
+**Found by** an independent tester of the recovery's fixes (a model). It still showed with the first fix of [bug 600](bug-600-rows-recovered-without-their-hold.md), which is about a run whose record is lost too.
 
 **Steps.** There are two shards and a store. The payer, wallet 2, is on one shard, and the owners and payees are on the other.
 
@@ -14,8 +14,10 @@
 | Owner 7 pays a like row under `jan` from wallet 2, with `--again` | The row is "completed earlier", and is never paid |
 | Owner 7 had used the name before step 1, so that owner 3 had the stem `jan.of3`. The file is repeated without `--owner` | Everybody is paid again, as in bug 590 |
 
-**Cause.** A run's hold is its claim to a stem. A capture that is made from its credit keeps the name of its hold, but nothing uses that key up or claims the stem again. `Line::taker` in `plan.rs` believes whichever hold has the key later, and takes a row without a hold for its own. `namesakes` in `holds.rs` finds runs only through their holds.
+**Cause.** A run's hold was its claim to a stem, and all that told whose a payment was. A capture that is made from its credit kept the name of its hold, but that key was unused again. The driver believed whichever hold had the key later, took a row without a hold for its own, and found namesakes only through their holds.
 
-**Likeliest fix,** not tried. The last run makes each lost hold of a known run again, already ended, under its old key and with the reference that names the run. It must also fill the run's place in the list of namesakes.
+**Fix.** [Each payment names its run](../whose-row.md), and the last run signs the list of namesakes for each run that has paid. A payment of version 19 whose hold is lost counts only for a run that has recorded it, and stops any other.
 
-**Test.** `test_a_payroll_is_not_paid_again_after_a_namesake_has_taken_its_lost_holds_key` is expected to fail. It covers the table's first row, and the other two have no test.
+**Tests.** One for each row of the table, in `tests/test_recovered_payrolls.py`: `test_a_payroll_is_not_paid_again_after_a_namesake_has_taken_its_lost_holds_key`, `test_a_recovered_row_does_not_count_for_a_namesake` and `test_a_recovered_run_is_found_by_its_namesakes`. The first two also run on events of `fc1cbfc0`.
+
+**Cost.** A longer payment, and one cancelled hold for each run whose holds are lost. A namesake that gets the lost stem needs `--again` if it pays one of the same payees.

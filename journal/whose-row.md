@@ -1,0 +1,55 @@
+# A payment says whose row it is
+
+## The problem
+
+Payrolls of several owners, and payrolls after a recovery, failed seven times in one release: bugs [590](bugs/bug-590-forgotten-owner-paid-again.md), [591](bugs/bug-591-another-firms-row-called-paid.md), [594](bugs/bug-594-given-up-run-blocked-another.md), [600](bugs/bug-600-rows-recovered-without-their-hold.md), [614](bugs/bug-614-lost-holds-key-goes-to-another-owner.md), [615](bugs/bug-615-recovered-retry-counted-for-two-rows.md) and [616](bugs/bug-616-mistyped-owner-and-other-keys.md). The code inferred two facts from things that only usually go with them.
+
+- Whose row a payment is came from its hold. But a payment is recorded on two shards and its hold on one, so a disaster can keep the payment alone, and the hold's key can then go to anybody.
+- Which rows another run has had came from the keys that the present file would get. But a row's key depends on the history of its run, and on its `key` column.
+
+## The invariant
+
+**A run is its owner and name. A payment is a row of the run that it names, and every such payment in the books is in that run's record.**
+
+| Question | Answer |
+|---|---|
+| What identifies a row? | Within its run, the one ID that the record gives it. Between runs, its payee, amount and reference. |
+| Where is that kept? | The run is a detail of the payment itself, so its debit, its receipt and its credit each have it. Whatever can bring the payment back brings that too. |
+| Who may claim it? | Only a token that may change both the payer and the owner. HTTP cannot set the field. |
+| What if the record is lost? | The record is written before the payment is sent. After a disaster, the last run of `recover` writes it again from the payments. |
+
+Everything else is derived, and a recovery derives it again from the payments:
+
+- **The index of like rows** follows from the record. It is now the one way to ask whether another run has had a row, for the owner's own runs and for a namesake's.
+- **The list of namesakes** in a payer only says whom to ask. The last run signs it for each run that has paid and cannot be found through its holds.
+- **Stems and holds** keep keys apart and money reserved. If a disaster gives a stem to another run, the two meet at a key, and the payment under it says whose it is.
+
+A payment from before version 20 names no run, and its hold still decides. A hold that names a run has only captures that do, and a recovery finalizes version 20. So a reused key can be told from the hold that was lost. Such a payment counts for a run that has recorded it. For any other it is an *orphan*, which is neither paid again nor called paid.
+
+`client/src/runs/origin.rs` has that whole rule, for the driver and for `recover`.
+
+## What was considered
+
+| Option | Why not |
+|---|---|
+| The last run makes each lost hold again | It needs to know the run, which is bug 600. An earlier hold that paid nothing would still leave its key free. |
+| Drop the stems, since payments now tell runs apart | A bureau's thousandth firm would pass a thousand keys for a shared payee. Given-up runs would cancel each other's keys, and version 19 needs the stems until it is finalized. |
+| Read the namesake's record | A firm's token may not read another owner, so each firm of a bureau would always need `--again`. A gateway would also hold another run's rows in memory. |
+| Search the payer's history | Its cost follows the payer's other traffic, so it needs a bound, and past that it is a guess again. |
+| Record each row on its payer's shard too | It doubles the events of every run for the sake of a typing error. |
+| Delete the guess at a lost hold's run | For payments of version 19 it is the only thing that notices a retyped name without the operator's help. |
+
+We first signed the list with an ordinary cancel. A recovering cluster rejects nothing, so that is now a recovered outcome.
+
+## What it costs
+
+- A row's payment and receipt grow by its run's name and up to 13 bytes, and the payee sees that name and the owner.
+- A token may ask about another owner's like rows, but only about those from payers that it reads.
+- The index cannot tell a namesake's run from its owner's other runs, or a paid row from a withdrawn one. So `--again` is asked for slightly more often.
+- Under a retention the index can lose a row of version 19 early ([527](bugs/bug-527-repeat-forgotten-with-the-horizon.md)). So a run with a dated name still looks under the keys that version 19 used.
+
+## How it was checked
+
+`payroll/sequences.rs` gives 48 bureaus 36 random steps each: four owners, two names, two payers, own keys, amendments, `again`, and two commands at once. Two disasters each take all of one shard's later events, the end of another's and the middle of a third's. It checks every report against the payments that were made, and each run's record after each recovery.
+
+The code before this design failed all of the 7 seeds that were tried. This design passed all of 37. The test interrupts no command, and has no retention and no payment of version 19.
