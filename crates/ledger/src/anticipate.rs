@@ -18,8 +18,15 @@ pub fn prefetch<T>(place: &T) {
 /// The same for all of a large value.
 #[inline(always)]
 pub fn prefetch_whole<T>(place: &T) {
+    prefetch_beyond(place, 0);
+}
+
+/// Prefetches the value that lies so many `places` beyond this one in its array, which need not exist yet.
+#[inline(always)]
+pub(crate) fn prefetch_beyond<T>(place: &T, places: usize) {
+    let start = std::ptr::from_ref(place).wrapping_add(places);
     for line in 0..size_of::<T>().div_ceil(CACHE_LINE_BYTES) {
-        prefetch_line(std::ptr::from_ref(place).wrapping_byte_add(line * CACHE_LINE_BYTES));
+        prefetch_line(start.wrapping_byte_add(line * CACHE_LINE_BYTES));
     }
 }
 

@@ -10,8 +10,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     Amount, Attempt, Reason, Transfer, WalletId,
+    anticipate::prefetch_beyond,
     plain::{Writer, with_encoding},
 };
+
+/// How many receipts before its turn a place in an outbox is prefetched. That ring has left the cache by
+/// the time that it comes round, and the receipt's event would wait for the write.
+const OUTBOX_AHEAD: usize = 3;
 
 /// A place in a channel: a receipt's sequence number, and the hash of all receipts up to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -185,7 +190,8 @@ impl Channel {
             #[cfg(feature = "successor")]
             written_ms: None,
         };
-        self.outbox.push_back(Escrowed { receipt, since_ms, refunded: false });
+        let escrowed = self.outbox.push_back_mut(Escrowed { receipt, since_ms, refunded: false });
+        prefetch_beyond(escrowed, OUTBOX_AHEAD);
         self.sent.sequence
     }
 }

@@ -38,8 +38,8 @@ impl Flavor for Append<'_> {
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         if bytes.len() <= VARINT_BYTES_MAX {
-            // This checks for room once, and the bound keeps the copy inline.
-            self.0.extend(bytes.iter().take(VARINT_BYTES_MAX).copied());
+            // The compiler turns `extend` into that call too.
+            bytes.iter().for_each(|&byte| self.0.push(byte));
         } else {
             self.0.extend_from_slice(bytes);
         }

@@ -111,7 +111,7 @@ pub fn append<const ROOM: usize>(
     write: impl FnOnce(&mut Writer) -> Option<()>,
 ) {
     let start = buffer.len();
-    buffer.extend([0; ROOM]);
+    buffer.extend_from_slice(&[0; ROOM]);
     let mut writer =
         Writer { room: buffer.last_chunk_mut::<ROOM>().expect("it was added"), len: 0 };
     let written = write(&mut writer).map(|()| writer.len);
