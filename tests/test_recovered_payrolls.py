@@ -8,6 +8,7 @@ from conftest import BINARY
 from released.cluster import build
 from released.fleet import Fleet
 from test_last_recovery import keep_events, post, read_run
+from test_open_bugs import StillOpen, expect
 from test_wallets import finals, restored
 
 LAST_RUN = ["recover", "part.jsonl", "--past-gaps"]
@@ -122,3 +123,35 @@ def test_nor_are_such_rows_of_the_last_release(tmp_path, name, is_named):
         assert send(new, 2, 3, name) == (200 if is_known else 409)
         assert send(new, 2, 3, name, payer=4, amend=1) == (200 if is_known else 409)
         assert finals(new.client(), 2, 3, 4) == [70, 30, 100]
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="no fix, bug 600")
+def test_an_unnamed_row_of_the_last_release_is_noticed_under_another_name(tmp_path):
+    """No event has the run's owner, and the operator has not named it."""
+    with losing(tmp_path, "fc1cbfc0", kept_shards=[0]) as lost:
+        assert send(lost, 1, 3, LONG) == 200
+
+    with restored(tmp_path) as new:
+        assert "lost hold" in new.refusal(3, *LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        expect(send(new, 1, 3, "retyped") == 409, "it is paid again")
+
+
+def test_a_withdrawn_row_that_has_come_back_is_recovered(tmp_path):
+    """It is withdrawn at its unused second key, and the revision that pays it is lost."""
+    first, row = ({"from": 2, "to": to, "amount": 30} for to in (3, 6))
+    with losing(tmp_path, None, kept_shards=[0, 1, 2]) as lost:
+        post(lost, "runs", name="jan", owner=1, rows=[first])
+        post(lost, "runs", name="jan", owner=1, rows=[first, row | {"amount": 500}], amend=1)
+        post(lost, "transfers/cancel", **row | {"amount": 500, "key": "jan.to6"})
+        post(lost, "runs", name="jan", owner=1, rows=[first], amend=2)
+        lost.run("export", "before")
+        post(lost, "runs", name="jan", owner=1, rows=[first, row], amend=3)
+    lines = (tmp_path / "before/events.jsonl").read_text().splitlines()
+    last = max(it["number"] for it in map(json.loads, lines) if it["shard"] == 1)
+    keep_events(tmp_path, lambda it: it["shard"] != 1 or it["number"] <= last)
+
+    with restored(tmp_path) as new:
+        new.run(*LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        assert read_run(new, "jan")[2][1:] == [("2:jan.to6.try2", "completed")]

@@ -13,6 +13,7 @@ from conftest import BINARY
 from released.cluster import LAST_RELEASE, PATIENCE_S, build, wait_until
 from released.fleet import SHARDS, SUBNET, Fleet, paying_over_http, repeating
 from released.record import ask
+from test_open_bugs import StillOpen, expect
 from test_released import stored_bytes
 
 in_both_layouts = pytest.mark.parametrize(
@@ -345,8 +346,18 @@ def test_it_is_finalized_with_a_cluster_file_from_before_a_doubling(tmp_path):
         assert new.report("upgrade", "finalize", "--cluster=first.toml")["state"] == "finalized"
 
 
-@pytest.mark.parametrize("has_new_servers", [True, False], ids=["new servers", "old servers"])
-def test_an_amendment_that_was_held_up_undoes_no_later_one_at_version_19(tmp_path, has_new_servers):
+# It is not strict, because a crowded machine can make the short delay a long one.
+UNKNOWN_AGE = pytest.mark.xfail(strict=False, raises=StillOpen, reason="no fix, bug 593")
+
+
+@pytest.mark.parametrize(
+    ("has_new_servers", "delay_s"),
+    [(True, 0), (False, 6), pytest.param(False, 0, marks=UNKNOWN_AGE)],
+    ids=["new servers", "old servers", "old servers and a short delay"],
+)
+def test_an_amendment_that_was_held_up_undoes_no_later_one_at_version_19(
+    tmp_path, has_new_servers, delay_s
+):
     """Bug 593. An old server cannot tell a revision's age, so only a long delay shows."""
     pay = ["transfer", "--from=1", "--key=jan"]
     with founded(tmp_path, (build(LAST_RELEASE), BINARY)) as (_, new, _):
@@ -363,6 +374,7 @@ def test_an_amendment_that_was_held_up_undoes_no_later_one_at_version_19(tmp_pat
         with subprocess.Popen(command, cwd=tmp_path, env=new._env()) as held_up:
             with open(tmp_path / "slow.csv", "w") as file:
                 new.run(*pay, "--csv=last.csv", "--amend")
-                time.sleep(0 if has_new_servers else 6)
+                time.sleep(delay_s)
                 file.write("to,amount\n2,10\n3,10\n4,10\n")
-            assert held_up.wait(PATIENCE_S) == 3
+            assert held_up.wait(PATIENCE_S) in (0, 3)
+        expect(held_up.returncode == 3, "it has paid the removed row")
