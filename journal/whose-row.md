@@ -48,6 +48,13 @@ We first signed the list with an ordinary cancel. A recovering cluster rejects n
 - The index cannot tell a namesake's run from its owner's other runs, or a paid row from a withdrawn one. So `--again` is asked for slightly more often.
 - Under a retention the index can lose a row of version 19 early ([527](bugs/bug-527-repeat-forgotten-with-the-horizon.md)). So a run with a dated name still looks under the keys that version 19 used.
 
+These are seconds for two tries each, in turns, with two shards and the command on two busy cores.
+
+| | before | now | before, with a retention | now, with a retention |
+|---|---|---|---|---|
+| 50,000 rows | 2.4, 1.9 | 2.1, 2.1 | 4.1, 3.6 | 3.3, 3.9 |
+| 200 rows beside 59 namesakes | 0.20, 0.21 | 0.12, 0.15 | 0.16, 0.23 | 0.39, 0.41 |
+
 ## How it was checked
 
 `payroll/sequences.rs` gives 48 bureaus 36 random steps each: four owners, two names, two payers, own keys, amendments, `again`, and two commands at once. Two disasters each take all of one shard's later events, the end of another's and the middle of a third's. It checks every report against the payments that were made, and each run's record after each recovery.

@@ -14,6 +14,6 @@
 
 **The same mistake elsewhere.** By reading, `recover` took a row for recorded if the run had withdrawn it under that very ID, or if only the page of a lost revision had it. Both rows are now added.
 
-**Tests.** `test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again` and `test_nor_are_such_rows_of_the_last_release`, in `tests/test_recovered_payrolls.py`.
+**Tests.** `test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again`, `test_nor_are_such_rows_of_the_last_release` and `test_a_withdrawn_row_that_has_come_back_is_recovered`, in `tests/test_recovered_payrolls.py`. `test_an_unnamed_row_of_the_last_release_is_noticed_under_another_name` is expected to fail.
 
 **Cost.** A longer payment. A lost hold that was no payroll's is listed too, and a wrong guess leaves a run that nobody sent, under the payer's name.
