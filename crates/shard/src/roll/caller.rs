@@ -23,8 +23,10 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
 const OTHER_HUB_GAP: Duration = Duration::from_millis(200);
 /// The most wallets that a call names, when a hub is the only way to a silent shard.
 const WALLETS_MAX: usize = 1_024;
-/// So many wallets cost an echo next to nothing, and cause no pause.
-const ECHO_FREE_WALLETS: usize = 16;
+/// So many wallets cause no pause, in a leader's own echo and in one that a hub makes for all leaders.
+/// A pause keeps more wallets waiting, which lengthens the next, so a burst of declines must not cause one.
+const OWN_ECHO_FREE_WALLETS: usize = 256;
+const SHARED_ECHO_FREE_WALLETS: usize = 16;
 
 /// One leader's calls. They are numbered from 1, and an answer to one covers all before it.
 pub(super) struct Roll {
@@ -252,7 +254,11 @@ impl Roll {
     }
 
     fn free_wallets(&self) -> usize {
-        if self.polling == Polling::Links { 0 } else { ECHO_FREE_WALLETS }
+        match self.polling {
+            Polling::OwnEcho => OWN_ECHO_FREE_WALLETS,
+            Polling::SharedEcho => SHARED_ECHO_FREE_WALLETS,
+            Polling::Links => 0,
+        }
     }
 
     /// A call for `peer`, which owes a direct answer from now on.

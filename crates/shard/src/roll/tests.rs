@@ -151,6 +151,19 @@ fn a_flood_of_overdrafts_costs_a_thousand_calls_a_second_at_most() {
     }
 }
 
+#[test]
+fn a_burst_of_declines_neither_pauses_a_leaders_own_echo_nor_leaves_it_out() {
+    let now = Instant::now();
+    let peers = &mut Peers::linked(now, 0, 15, 1);
+    let mut roll = roll(now, peers);
+    roll.polling = Polling::OwnEcho;
+    for count in 1..=200 {
+        roll.want(now, wallet(count));
+        let (hub, PollRequest { wallets, .. }) = call_hub(&mut roll, peers, now);
+        assert_eq!((hub, wallets.len() as u64), (0, count));
+    }
+}
+
 fn request(number: u64) -> PollRequest {
     let call = RollCall { term: 1, number: 1 };
     PollRequest { call, wallets: vec![wallet(number)] }
