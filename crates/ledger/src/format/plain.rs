@@ -28,6 +28,10 @@ pub const PAYMENT_ROOM: usize = 176;
 /// Enough for a [`Writer`] of one shard's commit.
 const COMMIT_ROOM: usize = 32;
 
+/// Enough for a [`Writer`] of the longest ID, and the least that an ID takes.
+const ID_ROOM: usize = 16 + Key::LENGTH_MAX;
+const ID_BYTES_MIN: usize = 4;
+
 /// The numbers of variants in their forms.
 mod tag {
     pub const POST: u8 = 0;
@@ -129,6 +133,12 @@ fn append_commits(commits: &[(ShardId, Commit)], buffer: &mut Vec<u8>) {
     }
 }
 
+/// Appends a list of IDs.
+pub fn append_ids(ids: &[TransferId], buffer: &mut Vec<u8>) {
+    encode(&ids.len(), buffer);
+    ids.iter().for_each(|id| append::<ID_ROOM>(id, buffer, |writer| writer.id(id)?.end()));
+}
+
 #[inline(never)]
 fn encode_rare(value: &impl Serialize, buffer: &mut Vec<u8>) {
     encode(value, buffer);
@@ -228,6 +238,11 @@ impl Writer<'_> {
         Transfer { id, kind, amount, details }: &Transfer,
     ) -> Option<&mut Self> {
         let (Kind::Payment(payee), true) = (kind, details.is_empty()) else { return None };
+        Some(self.id(id)?.tag(tag::PAYMENT).number(payee.get()).number(amount.0))
+    }
+
+    #[inline(always)]
+    fn id(&mut self, id: &TransferId) -> Option<&mut Self> {
         self.number(id.wallet.get());
         match &id.key.0 {
             Spelling::Uuid(bytes) => _ = self.tag(tag::UUID).bytes(*bytes),
@@ -238,7 +253,7 @@ impl Writer<'_> {
                 self.len += text.len();
             }
         }
-        Some(self.tag(tag::PAYMENT).number(payee.get()).number(amount.0))
+        Some(self)
     }
 
     #[inline(always)]
@@ -405,6 +420,25 @@ impl Reader<'_> {
 
     #[inline(always)]
     pub fn transfer(&mut self) -> Option<Transfer> {
+        let id = self.id()?;
+        self.expect(tag::PAYMENT)?;
+        let kind = Kind::Payment(WalletId::new(self.number()?)?);
+        Some(Transfer::new(id, kind, Amount(self.number()?)))
+    }
+
+    /// Takes what [`append_ids`] wrote.
+    #[inline]
+    pub fn ids(&mut self) -> Option<Vec<TransferId>> {
+        let count = usize::try_from(self.number()?).ok()?;
+        let mut ids = Vec::with_capacity(count.min(self.0.len() / ID_BYTES_MIN));
+        for _ in 0..count {
+            ids.push(self.id()?);
+        }
+        Some(ids)
+    }
+
+    #[inline(always)]
+    fn id(&mut self) -> Option<TransferId> {
         let wallet = WalletId::new(self.number()?)?;
         let key = match self.tag()? {
             tag::UUID => Key(Spelling::Uuid(self.array()?)),
@@ -415,9 +449,7 @@ impl Reader<'_> {
             }
             _ => return None,
         };
-        self.expect(tag::PAYMENT)?;
-        let kind = Kind::Payment(WalletId::new(self.number()?)?);
-        Some(Transfer::new(TransferId { wallet, key }, kind, Amount(self.number()?)))
+        Some(TransferId { wallet, key })
     }
 
     #[inline(always)]

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tollgate_ledger::{Term, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Term, Tier, Transfer, TransferId, WalletId,
+    plain::{Reader, append_ids},
+};
 
 use super::{Outcome, Read, Record, Sent, Stage, Told};
 
@@ -10,7 +13,7 @@ use super::{Outcome, Read, Record, Sent, Stage, Told};
 pub const PAGE_BYTES: usize = 64 << 10;
 
 /// Room for the record that fills a page.
-const SPARE_BYTES: usize = 1 << 10;
+const SPARE_BYTES: usize = 8 << 10;
 
 /// Some records, in order.
 #[derive(Clone, Default)]
@@ -27,7 +30,8 @@ enum Packed {
     Opening(WalletId, u64),
     Sent(u64, u64, Transfer, Tier, bool, bool, Vec<TransferId>),
     Told(u64, u64, PackedOutcome, Option<SmolStr>, Option<Term>, Vec<TransferId>, bool),
-    Read(u64, u64, WalletId, u64, u64, u64, Vec<TransferId>),
+    /// Its IDs follow it. A hot wallet's read has dozens, which are spelt a quicker way.
+    Read(u64, u64, WalletId, u64, u64, u64),
     /// Stands for the next of [`Page::whole`].
     Whole,
 }
@@ -46,6 +50,7 @@ impl Page {
 
     #[inline]
     pub fn push(&mut self, record: Record) {
+        let mut ids = None;
         let packed = match record {
             Record::Opening { wallet, balance } => Packed::Opening(wallet, balance),
             Record::Sent(it) => {
@@ -59,7 +64,8 @@ impl Page {
             }
             Record::Read(it) => {
                 let Read { asked_us, at_us, wallet, r#final, reserved, pending, depends_on } = it;
-                Packed::Read(asked_us, at_us, wallet, r#final, reserved, pending, depends_on)
+                ids = Some(depends_on);
+                Packed::Read(asked_us, at_us, wallet, r#final, reserved, pending)
             }
             rare => {
                 self.whole.push(rare);
@@ -70,20 +76,21 @@ impl Page {
             self.packed.reserve(PAGE_BYTES + SPARE_BYTES);
         }
         postcard::to_io(&packed, &mut self.packed).expect("memory takes any record");
+        ids.inspect(|ids| append_ids(ids, &mut self.packed));
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        let (mut rest, mut whole) = (&self.packed[..], self.whole.iter().cloned());
+        let (mut rest, mut whole) = (Reader(&self.packed), self.whole.iter().cloned());
         std::iter::from_fn(move || {
-            let bytes = Some(rest).filter(|it| !it.is_empty())?;
+            let bytes = Some(rest.0).filter(|it| !it.is_empty())?;
             let (packed, later) = postcard::take_from_bytes(bytes).expect("`push` wrote it");
-            rest = later;
-            Some(unpack(packed).or_else(|| whole.next()).expect("`push` kept it"))
+            rest.0 = later;
+            Some(unpack(packed, &mut rest).or_else(|| whole.next()).expect("`push` kept it"))
         })
     }
 }
 
-fn unpack(packed: Packed) -> Option<Record> {
+fn unpack(packed: Packed, rest: &mut Reader) -> Option<Record> {
     Some(match packed {
         Packed::Opening(wallet, balance) => Record::Opening { wallet, balance },
         Packed::Sent(at_us, call, transfer, tier, downgrade, no_wait_for_funds, after) => {
@@ -93,7 +100,8 @@ fn unpack(packed: Packed) -> Option<Record> {
             let outcome = outcome.into();
             Record::Told(Told { at_us, call, outcome, downgraded, ticket_term, depends_on, resent })
         }
-        Packed::Read(asked_us, at_us, wallet, r#final, reserved, pending, depends_on) => {
+        Packed::Read(asked_us, at_us, wallet, r#final, reserved, pending) => {
+            let depends_on = rest.ids().expect("`push` wrote them");
             Record::Read(Read { asked_us, at_us, wallet, r#final, reserved, pending, depends_on })
         }
         Packed::Whole => return None,

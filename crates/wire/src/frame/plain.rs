@@ -4,8 +4,8 @@
 //! and its tests hold it to them.
 
 use tollgate_ledger::{
-    Amount, Status, Tier, WalletId,
-    plain::{PAYMENT_ROOM, Reader, Writer, append},
+    Amount, Bounds, Status, Tier, WalletId,
+    plain::{PAYMENT_ROOM, Reader, Writer, append, append_ids},
 };
 
 use super::{
@@ -39,9 +39,9 @@ mod tag {
 
 /// The fields of a plain answer that follow its seal, which are all empty.
 const ANSWER_END: [u8; 5] = [tag::NONE; 5];
-/// What comes before and after the three sums of a plain balance, which is alone in its list.
+/// What comes before and after the sums and IDs of a plain balance, which is alone in its list.
 const BALANCE_START: [u8; 2] = [1, tag::SOME];
-const BALANCE_END: [u8; 5] = [tag::NONE; 5];
+const BALANCE_END: [u8; 4] = [tag::NONE; 4];
 /// Enough for a response with a seal or a balance, and the longest numbers.
 const RESPONSE_ROOM: usize = 64;
 
@@ -69,12 +69,20 @@ pub fn encode_call(stream: StreamId, call: &Call, buffer: &mut Vec<u8>) {
 /// Appends a [`ServerFrame::Response`].
 #[inline(always)]
 pub fn encode_response(stream: StreamId, response: &Response, buffer: &mut Vec<u8>) {
+    let balance = plain_balance(response);
     let write = |writer: &mut Writer| {
         write_stream(writer.tag(tag::RESPONSE), stream).number(response.request);
-        write_result(writer, &response.result)
+        match balance {
+            Some(balance) => write_sums(writer, balance),
+            None => write_result(writer, &response.result),
+        }
     };
     encode_with(buffer, |it| {
-        append::<RESPONSE_ROOM>(&ServerFrame::Response(stream, response), it, write)
+        append::<RESPONSE_ROOM>(&ServerFrame::Response(stream, response), it, write);
+        if let Some(balance) = balance {
+            append_ids(&balance.depends_on, it);
+            it.extend(BALANCE_END);
+        }
     });
 }
 
@@ -136,7 +144,6 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
             legs,
             asset,
         })) if depends_on.is_empty() && legs.is_empty() && asset.is_default() => (status, seal),
-        Ok(Reply::Balances(balances)) => return write_balance(writer, balances),
         Err(Refusal::Overloaded) => return writer.bytes([tag::ERR, tag::OVERLOADED]).end(),
         _ => return None,
     };
@@ -157,17 +164,38 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
     writer.bytes(ANSWER_END).end()
 }
 
+/// The one balance in a response, if it has only its three sums and the IDs behind its pending value.
 #[inline(always)]
-fn write_balance(writer: &mut Writer, balances: &[Option<Balance>]) -> Option<()> {
-    let [Some(balance @ Balance { r#final, reserved, pending, .. })] = balances else {
+fn plain_balance(response: &Response) -> Option<&Balance> {
+    let Ok(Reply::Balances(balances)) = &response.result else { return None };
+    let [Some(balance)] = &balances[..] else { return None };
+    let Balance {
+        r#final: _,
+        reserved: _,
+        pending: _,
+        depends_on: _,
+        closed: false,
+        held: Amount::ZERO,
+        frozen: false,
+        freeze_version: 0,
+        asset,
+        owed: Amount::ZERO,
+        bounds,
+        bounds_version: 0,
+    } = balance
+    else {
         return None;
     };
-    let (r#final, reserved, pending) = (*r#final, *reserved, *pending);
-    if *balance != (Balance { r#final, reserved, pending, ..Balance::default() }) {
-        return None;
-    }
+    (asset.is_default() && *bounds == Bounds::default()).then_some(balance)
+}
+
+#[inline(always)]
+fn write_sums(
+    writer: &mut Writer,
+    Balance { r#final, reserved, pending, .. }: &Balance,
+) -> Option<()> {
     writer.bytes([tag::OK, tag::BALANCES]).bytes(BALANCE_START);
-    writer.number(r#final.0).number(reserved.0).number(pending.0).bytes(BALANCE_END).end()
+    writer.number(r#final.0).number(reserved.0).number(pending.0).end()
 }
 
 #[inline(always)]
@@ -212,8 +240,9 @@ fn read_balance(reader: &mut Reader) -> Option<Balance> {
     reader.0 = reader.0.strip_prefix(&BALANCE_START)?;
     let [r#final, reserved, pending] =
         [reader.number()?, reader.number()?, reader.number()?].map(Amount);
+    let depends_on = reader.ids()?;
     reader.0 = reader.0.strip_prefix(&BALANCE_END)?;
-    Some(Balance { r#final, reserved, pending, ..Balance::default() })
+    Some(Balance { r#final, reserved, pending, depends_on, ..Balance::default() })
 }
 
 #[inline(always)]
@@ -319,6 +348,22 @@ mod tests {
             let (response, mut bytes) = (Response { request: 300, result }, Vec::new());
             encode_response(1, &response, &mut bytes);
             assert_agrees(&ServerFrame::Response(1, response), &bytes, read_response, count == 1);
+        }
+    }
+
+    #[test]
+    fn a_balance_with_pending_value_or_a_restraint_has_its_derived_bytes() {
+        let longest = format!("{}:{}", u64::MAX, "k".repeat(64));
+        let ids = ["5:a", "1000000007:01923456-789a-7bcd-8ef0-123456789abc", &longest];
+        let depends_on = ids.map(|id| id.parse().unwrap()).into();
+        let [r#final, reserved, pending] = [Amount(u64::MAX); 3];
+        let plain = Balance { r#final, reserved, pending, depends_on, ..Balance::default() };
+        let held = Balance { held: Amount(1), ..plain.clone() };
+        for (balance, is_plain) in [(plain, true), (held, false)] {
+            let result = Ok(Reply::Balances(vec![Some(balance)]));
+            let (response, mut bytes) = (Response { request: u64::MAX, result }, Vec::new());
+            encode_response(300, &response, &mut bytes);
+            assert_agrees(&ServerFrame::Response(300, response), &bytes, read_response, is_plain);
         }
     }
 
