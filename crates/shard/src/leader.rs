@@ -915,9 +915,10 @@ impl Leader {
         while let Some(step) =
             self.reads.next(cx, &self.commons.shelving, |it| self.subscriptions.query(books, it))
         {
-            let answered = cx.responses.len();
+            let (answered, is_single) = (cx.responses.len(), matches!(step.task, Task::Balance(_)));
             let cost = self.step_and_answer(cx, sums, step);
-            self.reads.charge(cost, cx.responses[answered..].iter().map(|(_, answer, _)| answer));
+            let answers = if is_single { &[] } else { &cx.responses[answered..] };
+            self.reads.charge(cost, answers.iter().map(|(_, answer, _)| answer));
         }
     }
 
@@ -962,7 +963,11 @@ impl Leader {
                 Ok(reply)
             }
             Task::Recall(..) => unreachable!("the reads answer it when its events have come"),
-            Task::Balances(_) | Task::History(_) | Task::Statement(_) | Task::Span(_) => {
+            Task::Balance(_)
+            | Task::Balances(_)
+            | Task::History(_)
+            | Task::Statement(_)
+            | Task::Span(_) => {
                 self.reads.step(cx, &self.commons.speculation, Step { permit, task, events }, cost)
             }
         }

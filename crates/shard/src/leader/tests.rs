@@ -572,6 +572,28 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
 }
 
 #[test]
+fn a_turn_answers_a_hundred_reads_of_a_hot_payee_and_not_all_of_a_flood() {
+    let payee = "2".parse().unwrap();
+    lead(&Op::Open(vec![payee]), |leader, cx| {
+        for number in 0..100 {
+            let id = format!("1:{number}").parse().unwrap();
+            let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
+            let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
+            leader.commons.speculation.show(cx.now, cx.books, 1, offer);
+        }
+        for number in 0..500 {
+            leader.serve(cx, caller(number), Request::Balances(vec![payee])).unwrap();
+        }
+        leader.handle_read_index(cx, 1);
+        for turn in 0..3 {
+            leader.serve_reads(cx, &None);
+            let answers = cx.responses.drain(..).count();
+            assert!((100..150).contains(&answers), "{answers} in turn {turn}");
+        }
+    });
+}
+
+#[test]
 fn bulk_reads_leave_room_for_a_single_one() {
     lead(&Op::Cut(1), |leader, cx| {
         let mut read = |count| {

@@ -19,6 +19,9 @@ const SHARED_DEPENDS_ON: usize = 4_096;
 /// What a wallet's number and its balance take in memory, and what an ID with the longest key does.
 const BALANCE_BYTES: usize = size_of::<WalletId>() + size_of::<Option<Balance>>();
 const ID_BYTES: usize = 128;
+/// Naming one transfer in a read of one wallet. A read that names the most takes about as
+/// long as six that name none.
+const ID_COST: Cost = 8;
 
 pub(crate) struct BalancesRead {
     wallets: Vec<WalletId>,
@@ -73,13 +76,25 @@ pub(super) fn answer_singles(
             speculation.anticipate_reads(cx.books, next.map(|(_, id)| *id));
         }
         let (permit, id) = reads.next().expect("they were counted");
-        let balance = read_balance(cx.books, speculation, id, depends_on_max(1));
-        scheduler
-            .spend(ITEM_COST + ID_BYTES * balance.as_ref().map_or(0, |it| it.depends_on.len()));
+        let mut cost = 0;
+        let reply = read_single(cx.books, speculation, id, &mut cost);
+        scheduler.spend(cost);
         let is_allowed = tokens.check_token(cx, permit.caller);
-        cx.answer(permit.caller, is_allowed.map(|()| Reply::Balances(vec![balance])));
+        cx.answer(permit.caller, is_allowed.map(|()| reply));
     }
-    reads.for_each(|(permit, id)| scheduler.add(permit, Task::balance(id)));
+    reads.for_each(|(permit, id)| scheduler.add(permit, Task::Balance(id)));
+}
+
+#[inline]
+pub(super) fn read_single(
+    books: &Books,
+    speculation: &Speculation,
+    id: WalletId,
+    cost: &mut Cost,
+) -> Reply {
+    let balance = read_balance(books, speculation, id, DEPENDS_ON_MAX);
+    *cost += ITEM_COST + ID_COST * balance.as_ref().map_or(0, |it| it.depends_on.len());
+    Reply::Balances(vec![balance])
 }
 
 #[inline]

@@ -44,17 +44,13 @@ pub(crate) enum Task {
     Inquiry(Inquiry),
     /// The lookup of an ID that is behind the horizon, once its read index has passed.
     Recall(TransferId, Tier),
+    /// A read of one wallet. The cost of its step covers its answer.
+    Balance(WalletId),
     Balances(BalancesRead),
     History(HistoryRead),
     Statement(Box<StatementRead>),
     Span(Box<SpanRead>),
     Feed(Reader),
-}
-
-impl Task {
-    fn balance(wallet: WalletId) -> Self {
-        Self::Balances(BalancesRead::new(vec![wallet]))
-    }
 }
 
 /// A read whose turn has come, with the events that it has asked the archive for.
@@ -95,7 +91,7 @@ impl Reads {
         if self.scheduler.is_idle() && self.singles.len() < SINGLES_MAX {
             self.singles.push((permit, wallet));
         } else {
-            self.add(permit, Task::balance(wallet));
+            self.add(permit, Task::Balance(wallet));
         }
     }
 
@@ -157,9 +153,11 @@ impl Reads {
                 Task::Request(Request::Lookup { id, ticket: None, .. } | Request::Void(id)) => {
                     Some(Query::Transfer(id.clone()))
                 }
-                Task::Request(_) | Task::Confirmed(_) | Task::Inquiry(_) | Task::Balances(_) => {
-                    None
-                }
+                Task::Request(_)
+                | Task::Confirmed(_)
+                | Task::Inquiry(_)
+                | Task::Balance(_)
+                | Task::Balances(_) => None,
             };
             let Some(query) = query else { return Some(Step { permit, task, events: Vec::new() }) };
             if matches!(task, Task::Recall(..)) || is_for_shelf(cx.books, &query) {

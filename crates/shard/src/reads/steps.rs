@@ -4,7 +4,8 @@ use tollgate_speculation::Speculation;
 use tollgate_wire::{Refusal, Reply, Request};
 
 use super::{
-    BalancesRead, HistoryRead, Reads, SpanRead, StatementRead, Step, Task, history::PAGE_EVENTS_MAX,
+    BalancesRead, HistoryRead, Reads, SpanRead, StatementRead, Step, Task, balances::read_single,
+    history::PAGE_EVENTS_MAX,
 };
 use crate::{
     Context,
@@ -77,6 +78,7 @@ impl Reads {
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         let reply = match &mut task {
+            Task::Balance(id) => Some(read_single(cx.books, speculation, *id, cost)),
             Task::Balances(read) => read.step(cx.books, speculation, cost),
             Task::History(read) => read.step(cx.books, events, cost)?,
             Task::Statement(read) => read.step((cx.books, cx.archive), events, cost)?,
