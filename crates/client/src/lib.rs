@@ -81,7 +81,7 @@ pub use forks::Forks;
 pub use groups::Decided;
 pub use handle::Handle;
 pub use holds::authorization;
-pub use http::{GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};
+pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};
 pub use outcome::{News, Outcome, Progress};
 pub use pending::PendingTracker;
 pub use pipeline::{Listener, Pipeline};

@@ -177,7 +177,7 @@ impl Lane {
     /// Says whether it has rested. The sockets must not wake it meanwhile, so the whole thread sleeps.
     fn rest(&mut self, began_us: u64) -> bool {
         let time = self.rest.after_turn(began_us, self.context.clock.now_us());
-        // Requests to gateways are tasks of this thread.
+        // A gateway must cope with callers that do not slow down.
         let rests = !time.is_zero() && matches!(self.via, Via::Native(_));
         if rests {
             std::thread::sleep(time);
