@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tempfile::TempDir;
 use tollgate_consensus::Entry;
 use tollgate_ledger::{Amount, Batch, Kind, Op, Reason, ShardId, Stage, Transfer, VERSION_19};
+use tollgate_replica::short_nonce;
 use tollgate_wire::StoreStatus;
 
 use super::*;
@@ -73,21 +74,20 @@ impl Shard {
         self.tail[self.tail.len() - 1].clone()
     }
 
+    fn home(&self, target: StoreTarget) -> Home {
+        let (shard, cluster_folder) = (self.books.shard(), "c.plain".into());
+        Home { target, shard, cluster_folder, shards: SHARDS, earlier: Vec::new() }
+    }
+
     fn elect(&mut self, target: StoreTarget, at_ms: u64) {
         self.shipment.take().inspect(|it| it.0.end());
         let ops = vec![Op::Upgrade(Stage::at(VERSION_19))];
         self.commit(self.applied.term + 1, Batch { at_ms, ops });
-        let (shard, cluster_folder) = (self.books.shard(), "c.plain".into());
         let job = log::Job {
-            home: Home {
-                target: target.clone(),
-                shard,
-                cluster_folder,
-                shards: SHARDS,
-                earlier: Vec::new(),
-            },
+            home: self.home(target.clone()),
             led: self.applied,
             led_index: self.applied.index,
+            earlier_leaders: (1..self.applied.term).map(|it| (it, short_nonce(it))).collect(),
             is_stranger: Box::new(|_, _| false),
             is_first_of_half: false,
             base_after_bytes: self.base_after_bytes,
@@ -294,10 +294,22 @@ async fn a_deposed_leader_that_writes_late_makes_no_second_history() {
         (first.unwrap(), crate::bucket::Bucket::open(&cluster.store.url, Lane::Log).unwrap());
     let header =
         crate::object::Object::<serde_json::Value>::read(&home, &name).await.unwrap().header;
-    let name = name.replace("/log/000001-", "/log/000009-");
-    home.put(&name, crate::object::seal(&home, &name, &header, Vec::new(), None)).await.unwrap();
+    let put = async |name: &str| {
+        home.put(name, crate::object::seal(&home, name, &header, Vec::new(), None)).await.unwrap();
+    };
+    put(&name.replace("/log/000001-", "/log/000009-")).await;
+    // Bug 550. The disaster may come before the present leader has noticed.
+    cluster.assert_restorable("just after its late write");
+    let evidence = evidence::last_commit(&cluster.shards[0].home(cluster.store.target())).await;
+    assert_eq!(evidence.unwrap().term, 2);
     cluster.live(15).await;
     cluster.await_current("after its late write").await;
+
+    put(&name.replace("/log/000001-1-0000", "/log/000099-1-0007")).await;
+    let url = cluster.store.url.clone();
+    let restore = move || Source::open(&url, Choice::default())?.moment(None).map(drop);
+    let error = std::thread::spawn(restore).join().unwrap().unwrap_err();
+    assert!(error.to_string().contains("two histories"), "a stranger has written, and {error}");
 }
 
 /// Bug 607. A restore reads the end of that log, in case it is a second history.
