@@ -16,7 +16,7 @@ Watching the next shard makes a ring. If the machines have two stores at one URL
 
 The seeded test found two more ways to be wrong. A new leader checked only the events that its own books remembered, while its predecessor's base needed older ones. So a base now records what it has forgotten.
 
-The other is about writers' numbers. After an outage, a deposed leader can take a higher writer's number than its successor, and a restore then sees two histories. The first fix had the successor go on under a higher number, if its books know that leader. That takes up to 10 s, and seed 154 restored in between. So a writer's number is now also at least its term, and the first fix remains for writers of `fc1cbfc0` and for numbers that have run ahead of the terms. The reader still goes by numbers and not by lineage, which is what remains of bug 550.
+The other is about writers' numbers. After an outage, a deposed leader can take a higher writer's number than its successor, and a restore then sees two histories. The first fix had the successor go on under a higher number, if its books know that leader. That takes up to 10 s, and seed 154 restored in between. So a writer's number is now also at least its term, and the first fix remains for writers of `fc1cbfc0` and for numbers that have run ahead of the terms. Readers have since learned to go [by lineage](bugs/bug-550-two-histories-after-an-outage.md).
 
 ## What may be forgotten
 

@@ -14,7 +14,8 @@ use std::collections::HashMap;
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
-use tollgate_ledger::{Commit, Event, ShardId};
+use tollgate_ledger::{Commit, Event, Nonce, ShardId};
+use tollgate_replica::short_nonce;
 
 use crate::{
     bucket::Bucket,
@@ -104,6 +105,19 @@ impl Writer {
         Ok(all)
     }
 
+    /// Moves the deposed leaders among `all` ahead of their successor, if they have begun to write later than that
+    /// one. Any other writer that outnumbers the highest term is of a second history, and stays where it is.
+    pub async fn order_by_lineage(all: &mut [Self], shard: &Bucket) -> Result<()> {
+        let Some(top) = (0..all.len()).max_by_key(|&it| all[it].term) else { return Ok(()) };
+        if top + 1 < all.len() {
+            let first = LogName { writer: all[top], number: 0 }.path();
+            let first = unless_unsound(Object::<LogHeader>::read(shard, &first).await)?;
+            let known = first.map(|it| it.header.earlier_leaders).unwrap_or_default();
+            all[top..].sort_by_key(|it| !known.contains(&(it.term, short_nonce(it.nonce))));
+        }
+        Ok(())
+    }
+
     /// Its last object, if it has any.
     pub async fn last(self, shard: &Bucket) -> Result<Option<LogName>> {
         let numbers = async |folder: String| {
@@ -172,6 +186,9 @@ pub struct LogHeader {
     pub idle_ms: Option<u64>,
     /// The first index of its writer's term, or a later one. No earlier leader can have committed that one.
     pub led_index: u64,
+    /// In a writer's first object: the terms and nonces of the last leaders before it. `fc1cbfc0` does not write them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_leaders: Vec<(u64, Nonce)>,
     pub footing: Footing,
 }
 

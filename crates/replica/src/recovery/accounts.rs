@@ -17,7 +17,7 @@ use super::rehearsal;
 const NONCES: u64 = (1 << 28) - 1;
 
 /// The nonce of a leader's entries, as the books keep it.
-pub(crate) fn short_nonce(nonce: u64) -> Nonce {
+pub fn short_nonce(nonce: u64) -> Nonce {
     (nonce % NONCES + 1) as Nonce
 }
 

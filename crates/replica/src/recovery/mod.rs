@@ -27,8 +27,9 @@ use tollgate_consensus::{Consensus, Entry, Position};
 use tollgate_ledger::{Archive, Books, ShardId, Term};
 use tollgate_wire::{Cluster, Node, Trouble};
 
+pub use self::accounts::short_nonce;
 use self::{accounts::Tail, witnesses::Witnesses};
-pub(crate) use self::{accounts::short_nonce, floods::Flood, inquiry::CROWDED_SHARDS};
+pub(crate) use self::{floods::Flood, inquiry::CROWDED_SHARDS};
 use crate::{Output, local::Local};
 
 /// While very many shards reconcile, their questions can hold heartbeats up, and each new leader adds its own.

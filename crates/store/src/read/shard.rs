@@ -40,6 +40,7 @@ impl Shard {
         if let Some(&chosen) = writers.iter().find(|it| branches.contains(&it.name())) {
             writers = vec![chosen];
         }
+        Writer::order_by_lineage(&mut writers, &self.bucket).await?;
         let recent = Vec::from_iter(writers.iter().rev().take(WRITERS_COMPARED).copied());
         writers.sort_by_key(|it| (it.term, it.number));
         let end = loop {
@@ -51,6 +52,7 @@ impl Shard {
             }
         };
         let ours = end.name.writer;
+        let later = Vec::from_iter(recent.iter().copied().take_while(|&it| it != ours));
         for other in recent.into_iter().filter(|it| (it.term, it.nonce) != (ours.term, ours.nonce))
         {
             let theirs = unless_unsound(self.end_of(other, 0).await).with_context(|| {
@@ -62,7 +64,7 @@ impl Shard {
                 )
             })?;
             let Some(theirs) = theirs.flatten() else { continue };
-            if other.number > ours.number
+            if later.contains(&other)
                 || other.term == ours.term
                 || theirs.header.last.index >= end.header.led_index
             {

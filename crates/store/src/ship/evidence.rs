@@ -54,10 +54,12 @@ async fn insist(home: Home, found: Weak<OnceLock<Position>>) {
 }
 
 /// It goes by the latest writer, and not by the highest term, which may be of commits that an operator has given up.
-async fn last_commit(home: &Home) -> Result<Position> {
+pub(super) async fn last_commit(home: &Home) -> Result<Position> {
     let bucket = home.open(Lane::Log)?.with_patience(PATIENCE);
     bucket.check_volume().await?;
-    for writer in Writer::list(&bucket).await?.into_iter().rev() {
+    let mut writers = Writer::list(&bucket).await?;
+    Writer::order_by_lineage(&mut writers, &bucket).await?;
+    for writer in writers.into_iter().rev() {
         if let Some(name) = writer.last(&bucket).await? {
             return Ok(Object::<LogHeader>::read(&bucket, &name.path()).await?.header.last);
         }

@@ -8,6 +8,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use tollgate_consensus::Position;
+use tollgate_ledger::Nonce;
 use tollgate_storage::EventReader;
 
 use super::{
@@ -43,6 +44,8 @@ pub struct Job {
     pub led: Position,
     /// The index of the first.
     pub led_index: u64,
+    /// The terms and nonces of the last leaders before it.
+    pub earlier_leaders: Vec<(u64, Nonce)>,
     /// Whether the leader with this term and nonce is of another history, as that of a copy is.
     pub is_stranger: Box<dyn Fn(u64, u64) -> bool + Send + Sync>,
     /// Whether it is the first leader since a doubling, whose log tail goes back only a moment before that.
@@ -201,8 +204,10 @@ impl Chain {
     async fn find(bucket: Bucket, job: &Job) -> Result<(Self, bool)> {
         let led = job.led;
         bucket.check_volume().await?;
-        let writers = Writer::list(&bucket).await?;
+        let mut writers = Writer::list(&bucket).await?;
         let number = writers.last().map_or(0, |it| it.number + 1);
+        // A history that was given up may have been archived. At worst, the log gets a gap.
+        _ = Writer::order_by_lineage(&mut writers, &bucket).await;
         let writer = Writer { number, term: led.term, nonce: led.nonce, salvage: None };
         let next = LogName { writer, number: 0 };
         let mut chain =
@@ -238,7 +243,7 @@ impl Chain {
 
     /// Writes the next object, however long that takes.
     async fn write(&mut self, job: &Job, shared: &Shared, bucket: &Bucket, items: Vec<Item>) {
-        let (name, header) = (self.next.path(), self.extend(&items, job.led_index));
+        let (name, header) = (self.next.path(), self.extend(&items, job));
         let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..]));
         let bytes = object::seal(bucket, &name, &header, body, job.home.target.key_bytes());
         drop(items);
@@ -250,7 +255,7 @@ impl Chain {
     }
 
     /// Gives the header of the next object, which has these slices, and moves on.
-    fn extend(&mut self, items: &[Item], led_index: u64) -> LogHeader {
+    fn extend(&mut self, items: &[Item], job: &Job) -> LogHeader {
         let (first, last) = (&items[0].slice, &items[items.len() - 1]);
         let footing = &mut self.footing;
         let reached = self.new_base.take_if(|it| it.position.index <= last.slice.last.index);
@@ -261,6 +266,8 @@ impl Chain {
         footing.objects += 1;
         footing.bytes += items.iter().map(|it| it.slice.bytes.len() as u64).sum::<u64>();
         let previous = self.last.replace((self.next, last.slice.last)).map(|it| it.0);
+        let earlier_leaders =
+            if self.next.number == 0 { job.earlier_leaders.clone() } else { Vec::new() };
         self.next.number += 1;
         LogHeader {
             previous,
@@ -271,7 +278,8 @@ impl Chain {
             witnessed: first.witnessed.clone(),
             is_idle: last.idle.is_some(),
             idle_ms: last.idle.map(|it| it.as_millis() as u64),
-            led_index,
+            led_index: job.led_index,
+            earlier_leaders,
             footing: footing.clone(),
         }
     }

@@ -19,7 +19,7 @@ use std::{
 
 use tokio::task::JoinHandle;
 use tollgate_consensus::{Position, Shipped};
-use tollgate_ledger::{Books, Stretch};
+use tollgate_ledger::{Books, Nonce, Stretch};
 use tollgate_replica::{Replica, Slice};
 use tollgate_storage::DiskArchive;
 use tollgate_wire::{Node, StoreTarget};
@@ -42,6 +42,8 @@ const SALVAGE_AFTER: Duration = Duration::from_secs(1);
 /// The queues of a loop may have this share of its server's memory, but each gets enough for a few seconds.
 const MEMORY_SHARES: u64 = 32;
 const QUEUE_BYTES_MIN: usize = 1 << 20;
+/// How many of its predecessors a writer names.
+const EARLIER_LEADERS_MAX: usize = 32;
 /// How long a server that stops waits for its last objects.
 const FINISH_MAX: Duration = Duration::from_secs(2);
 
@@ -200,6 +202,12 @@ fn first_index(books: &Books, applied: Position) -> u64 {
     }
 }
 
+/// The last leaders before that of the `applied` entry. A deposed one gives up its writing within a minute.
+fn earlier_leaders(books: &Books, applied: Position) -> Vec<(u64, Nonce)> {
+    let mut all = Vec::from_iter(books.leaders().filter(|&(term, _)| term < applied.term));
+    all.split_off(all.len().saturating_sub(EARLIER_LEADERS_MAX))
+}
+
 impl Shipment {
     fn begin(
         now: Instant,
@@ -213,6 +221,7 @@ impl Shipment {
             led,
             is_stranger: Box::new(replica.stranger_test()),
             led_index: first_index(books, led),
+            earlier_leaders: earlier_leaders(books, led),
             is_first_of_half: books.forks().last().is_some_and(|fork| {
                 books.lineage().get(1).is_some_and(|before| before.term == fork.leader.0)
             }),
