@@ -507,17 +507,58 @@ async fn a_follower_ships_what_its_leader_had_not_if_no_other_is_elected() {
     join_all(dev.cluster().nodes().map(|it| dev.caught_up(it))).await;
     dev.fault(Action::LoseMajority, 0).await.unwrap();
     mend();
-    let paid = async || {
-        store.fetch("").await.says(0, "");
-        _ = fs::remove_dir_all(store.path("so-far"));
-        store.run("export so-far --from fetched").await.says(0, "");
-        crate::backup::rows(&store.path("so-far/balances.csv"))[1]["final"].clone()
-    };
-    until(paid, |it| it == "7").await;
+    until(async || stored_final(&store).await, |it| it == "7").await;
 
     dev.fault(Action::Heal, 0).await.unwrap();
     dev.pay(from, to, 1, Tier::Safe).await;
     store.catches_up_with(&dev).await;
+}
+
+/// A shard with a store, a payer and a payee, and its replicas with the leader first.
+async fn shard_with_store() -> (Store, Dev, [WalletId; 2], Vec<Node>) {
+    let (store, dev) = (Store::new(), Dev::start(1, 3).await);
+    let wallets = [dev.wallet(0, 100).await, dev.wallet(0, 0).await];
+    store.attach(&dev).await;
+    let (leader, mut nodes) = (dev.leader(0).await.unwrap(), Vec::from_iter(dev.cluster().nodes()));
+    nodes.sort_by_key(|&it| it != leader);
+    (store, dev, wallets, nodes)
+}
+
+/// What the second wallet has in the store.
+async fn stored_final(store: &Store) -> String {
+    store.fetch("").await.says(0, "");
+    _ = fs::remove_dir_all(store.path("so-far"));
+    store.run("export so-far --from fetched").await.says(0, "");
+    crate::backup::rows(&store.path("so-far/balances.csv"))[1]["final"].clone()
+}
+
+/// Bug 501. The survivor has the entry, since the commit needed it.
+#[tokio::test]
+async fn a_follower_ships_a_commit_that_it_has_not_heard_of() {
+    let (store, dev, [from, to], nodes) = shard_with_store().await;
+    dev.kill(nodes[2]).await;
+    let (leader, mend) = (dev.leader(0).await.unwrap(), block(&store.path("store")));
+    dev.pay(from, to, 7, Tier::Safe).await;
+    dev.kill(leader).await;
+    mend();
+    until(async || stored_final(&store).await, |it| it == "7").await;
+    dev.stop().await;
+    assert_eq!(store.restore(1, "").await.finals([from, to]).await, [93, 7]);
+}
+
+/// A known issue with no fix (bug 501). Only the two that die have the payment, and they have not shipped it yet.
+#[tokio::test]
+#[should_panic(expected = "the store lacks it")]
+async fn a_commit_that_only_the_dead_have_reaches_the_store() {
+    let (store, dev, [from, to], nodes) = shard_with_store().await;
+    dev.kill(nodes[2]).await;
+    let mend = block(&store.path("store"));
+    dev.pay(from, to, 7, Tier::Safe).await;
+    join_all(nodes[..2].iter().map(|&it| dev.kill(it))).await;
+    mend();
+    dev.resume(nodes[2]).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(stored_final(&store).await, "7", "the store lacks it");
 }
 
 #[tokio::test]
