@@ -174,9 +174,8 @@ async fn a_second_restore_of_one_backup_leaves_the_first_ones_payments_undecided
     assert_eq!(resent.unwrap().status, Status::Completed);
 }
 
-/// Bug 588, which is open. The unfreeze changes nothing, and is sent only to stop a freeze that is on its way.
+/// Bug 588. These requests change nothing, and only stop earlier ones that are on their way.
 #[tokio::test]
-#[should_panic(expected = "an outdated freeze has landed")]
 async fn a_freeze_that_was_outdated_stays_so_after_a_restore_and_a_recovery() {
     let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 3).await);
     let [backup, csv] = ["backup", "csv"].map(|name| kept.path().join(name));
@@ -185,13 +184,20 @@ async fn a_freeze_that_was_outdated_stays_so_after_a_restore_and_a_recovery() {
     dev.client.set_frozen_after(alice, false, 0).await.unwrap();
     let outdated = dev.client.set_frozen_after(alice, true, 0).await.unwrap_err();
     assert_eq!(outdated.refusal(), Some(&Refusal::StaleFreeze(1)));
+    dev.client.set_bounds(alice, Default::default()).await.unwrap();
+    let bob = dev.unopened(0);
+    dev.client.close_after(bob, 0).await.unwrap_err();
     dev.run(&format!("export {}", csv.display())).await.says(0, "history.csv");
 
     let dev = replace(dev, &backup).await;
     dev.run(&format!("recover {}", csv.display())).await.says(0, "");
     dev.run("set --reset recovering").await.says(0, "");
     let again = dev.client.set_frozen_after(alice, true, 0).await;
-    assert!(again.is_err(), "an outdated freeze has landed");
+    assert_eq!(again.unwrap_err().refusal(), Some(&Refusal::StaleFreeze(1)));
+    assert_eq!(dev.balance(alice).await.bounds_version, 1);
+    dev.client.open([bob]).await.unwrap();
+    let late = dev.client.close_after(bob, 0).await.unwrap_err();
+    assert!(matches!(late.refusal(), Some(Refusal::StaleClose(_))), "{late}");
 }
 
 #[tokio::test]

@@ -870,3 +870,21 @@ async fn no_command_takes_a_users_backup_for_its_own_leftovers() {
         fs::remove_dir_all(store.path("out")).unwrap();
     }
 }
+
+/// Bug 588. The unfreeze changes nothing, so it has no event.
+#[tokio::test]
+async fn a_store_brings_back_a_version_that_its_backup_lacks() {
+    let (store, dev) = (Store::new(), Dev::start(1, 1).await);
+    let (wallet, backup) = (dev.wallet(0, 100).await, store.path("old"));
+    store.attach(&dev).await;
+    dev.run(&format!("backup {}", backup.display())).await.says(0, "");
+    dev.client.set_frozen_after(wallet, false, 0).await.unwrap();
+    dev.wallet(0, 1).await;
+    store.catches_up_with(&dev).await;
+    dev.stop().await;
+
+    store.run("restore old --dev --replicas 1 --dir restored").await.says(0, "");
+    let dev = Dev::start_with(1, 1, |config| config.dir = store.path("restored")).await;
+    dev.run(&format!("recover {}", store.words())).await.says(0, "0 refused");
+    assert_eq!(dev.balance(wallet).await.freeze_version, 1);
+}
