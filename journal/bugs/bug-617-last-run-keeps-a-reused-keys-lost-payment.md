@@ -16,7 +16,7 @@
 
 A lost refund took the ID in the same way, since those go before all lanes, and so did the rival of a torn split or of a recent debit.
 
-**Fix.** The order no longer decides. Before the last run applies anything, it looks for IDs under which a lane has one payment and the credits tell of another. It refuses the second kind, unless the backup has it. Every refusal of a payment now names its payees and amounts.
+**Fix.** The order no longer decides. Before the last run applies anything, it looks for IDs under which a lane has one payment and the credits tell of another. It refuses the second kind, unless the backup has it. That refusal names the payees and amounts. Others keep their words, which programs may compare.
 
 **Cost.** The last run reads its input once more, if some debit that is not recent is lost.
 

@@ -3,7 +3,7 @@
 //! retention has forgotten is brought forward, as one row for each wallet. `holds.csv` lists the active
 //! holds, whose money is part of the balances, `frozen.csv` the frozen wallets, and `bounds.csv` their floors and
 //! ceilings. `events.jsonl` has the
-//! history once more, as a stream tells it, which loses nothing that a recovery needs.
+//! history once more, as a stream tells it, which with `versions.csv` has all that a recovery needs.
 //!
 //! Only a reference can hold a comma, a quote or a line break. It is the last column, and is quoted.
 
@@ -22,7 +22,7 @@ use tollgate_client::{Client, Forks};
 use tollgate_gateway::api::{Committed, Place};
 use tollgate_ledger::{
     Asset, Books, Change, Event, Fact, Hold, Mark, Membership, Receipt, Reference, ShardId,
-    ShardMap, Step, TokenId, TokenNames, Transfer, WalletId,
+    ShardMap, Step, TokenId, TokenNames, Transfer, WalletId, WalletVersions,
 };
 use tollgate_wire::durable;
 
@@ -54,7 +54,14 @@ pub(crate) fn is_name(name: &str) -> bool {
         name.split_once('.'),
         Some(
             (
-                "balances" | "history" | "escrow" | "holds" | "frozen" | "bounds" | "groups",
+                "balances"
+                    | "history"
+                    | "escrow"
+                    | "holds"
+                    | "frozen"
+                    | "bounds"
+                    | "groups"
+                    | "versions",
                 "csv" | "draft"
             ) | ("events", "jsonl" | "draft")
         )
@@ -78,8 +85,10 @@ impl Backup {
         let mut frozen = Table::create(dir, "frozen", format_args!("wallet"))?;
         let mut bounds =
             Table::create(dir, "bounds", format_args!("wallet,min,max,bounds_version"))?;
+        let mut versions = BTreeMap::new();
         for shard in 0..self.shard_count() {
             let books = self.books(shard)?;
+            versions.extend(books.all_versions());
             write_balances(&mut balances, &books)?;
             escrow.add(&books);
             write_holds(&mut holds, &books)?;
@@ -110,6 +119,7 @@ impl Backup {
                 history.add((shard, books.shard_map()), inherited, number, &event?)?;
             }
         }
+        write_versions(dir, &versions)?;
         let escrow = escrow.write(dir)?.finish()?;
         let (balances, history) = (balances.finish()?, history.finish()?);
         let (holds, frozen, bounds) = (holds.finish()?, frozen.finish()?, bounds.finish()?);
@@ -201,6 +211,19 @@ fn write_bounds(table: &mut Table, books: &Books) -> Result<()> {
     all.into_iter().try_for_each(|(id, bounds, version)| {
         table.row(format_args!("{id},{},{},{version}", bounds.min, Blank(bounds.max)))
     })
+}
+
+/// Writes `versions.csv`, if a request has raised any wallet's.
+fn write_versions(dir: &Path, all: &BTreeMap<WalletId, WalletVersions>) -> Result<()> {
+    if all.is_empty() {
+        return Ok(());
+    }
+    let columns = format_args!("wallet,freeze_version,bounds_version,close_version");
+    let mut table = Table::create(dir, "versions", columns)?;
+    for (id, WalletVersions { freeze, bounds, close }) in all {
+        table.row(format_args!("{id},{freeze},{bounds},{close}"))?;
+    }
+    table.finish().map(drop)
 }
 
 fn write_holds(table: &mut Table, books: &Books) -> Result<()> {

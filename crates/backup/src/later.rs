@@ -4,7 +4,7 @@ use std::{collections::HashSet, path::Path, sync::Mutex};
 
 use anyhow::{Result, ensure};
 use tollgate_client::Forks;
-use tollgate_ledger::{Event, Fact, PartId, ShardId, Step, Transfer};
+use tollgate_ledger::{Event, Fact, PartId, ShardId, Step, Transfer, WalletId, WalletVersions};
 use tollgate_store::{Replayed, Source};
 
 use crate::{
@@ -33,6 +33,8 @@ pub struct Later {
     pub end_ms: Option<u64>,
     /// The rows that the restored cluster has paid and has no record of, each after its hold.
     pub unrecorded: Vec<(Transfer, Transfer)>,
+    /// The wallets' versions at the end of the log, unless a moment was chosen.
+    pub versions: Vec<(WalletId, WalletVersions)>,
 }
 
 /// Which of a store's later events a recovery needs.
@@ -107,11 +109,15 @@ fn read(
         let mut found = found.lock().expect("nothing panics with it");
         found.escrow.parts.extend(escrow.parts);
         found.escrow.steps.extend(escrow.steps);
+        if !matches!(sought, Sought::EndsOfEscrow { .. }) {
+            found.versions.extend(replayed.0.books.all_versions());
+        }
         found.recorded.extend(rows.recorded);
         found.paid.extend((shard < restored_count).then_some((shard, rows.paid)));
         Ok(replayed.0.books.size_in_wallets())
     })?;
-    let Found { escrow, recorded, paid } = found.into_inner().expect("nothing has panicked");
+    let Found { escrow, recorded, paid, versions } =
+        found.into_inner().expect("nothing has panicked");
     let mut unrecorded = Vec::new();
     for (shard, _) in paid.iter().filter(|(_, rows)| rows.iter().any(|it| !recorded.contains(it))) {
         let (replayed, mut holds) = (replay(*shard)?, RunHolds::default());
@@ -124,7 +130,7 @@ fn read(
         }
     }
     let (escrow_steps, has_ended) = escrow.finish();
-    Ok((Later { escrow_steps, end_ms: Some(ends.newest_ms), unrecorded }, has_ended))
+    Ok((Later { escrow_steps, end_ms: Some(ends.newest_ms), unrecorded, versions }, has_ended))
 }
 
 /// What the shards' replays have given.
@@ -134,6 +140,7 @@ struct Found {
     /// The hashes of the rows that the restored shards have recorded, and that each has paid.
     recorded: HashSet<u64>,
     paid: Vec<(ShardId, Vec<u64>)>,
+    versions: Vec<(WalletId, WalletVersions)>,
 }
 
 fn numbered(replayed: &Replayed) -> impl Iterator<Item = (u64, Event)> {

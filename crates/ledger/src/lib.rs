@@ -63,6 +63,7 @@ pub use ancestors::Ancestor;
 pub use anticipate::{ANTICIPATED_MAX, prefetch, prefetch_whole};
 pub use archive::{Archive, EventOrigin, Mark, MemoryArchive, PendingRead, Query};
 pub use asset::Asset;
+pub use books::WalletVersions;
 pub use books::{Books, Breach, Outcome, PartOutcome};
 pub use bounds::Bounds;
 pub use cap::Cap;

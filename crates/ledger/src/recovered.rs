@@ -46,6 +46,8 @@ pub enum Recovered {
     Unrecorded(ShardId, u64),
     /// Asks for the next page of [`Fit::Debts`], after this wallet.
     Debts(Option<WalletId>),
+    /// The lost cluster's versions of a wallet. Its own are raised to those.
+    Versions(WalletId, crate::WalletVersions),
 }
 
 /// How an outcome fits the books.
@@ -89,7 +91,8 @@ impl Recovered {
             | Self::LastRun(_)
             | Self::Lending
             | Self::Unrecorded(..)
-            | Self::Debts(_) => Vec::new(),
+            | Self::Debts(_)
+            | Self::Versions(..) => Vec::new(),
         }
     }
 
@@ -104,12 +107,16 @@ impl Recovered {
 
     /// The version that a shard needs for it.
     pub fn version(&self) -> crate::Version {
-        let is_of_last_run = matches!(
+        let is_new = matches!(
             self,
-            Self::LastRun(_) | Self::Lending | Self::Unrecorded(..) | Self::Debts(_)
+            Self::LastRun(_)
+                | Self::Lending
+                | Self::Unrecorded(..)
+                | Self::Debts(_)
+                | Self::Versions(..)
         );
         let parts = self.decisions().flat_map(|(parts, _)| parts);
-        let least = if is_of_last_run { crate::VERSION_20 } else { crate::VERSION_19 };
+        let least = if is_new { crate::VERSION_20 } else { crate::VERSION_19 };
         parts.map(|(it, _)| it.version()).fold(least, Ord::max)
     }
 
@@ -276,6 +283,9 @@ impl Books {
                 Some(&known) if known != input => Some(refused("the last run has had other input")),
                 known => (known.is_some() || !is_new).then_some(Fit::Present),
             },
+            Recovered::Versions(id, wanted) => {
+                (self.lacked_versions(id, wanted) == Default::default()).then_some(Fit::Present)
+            }
             Recovered::Lending => None,
             Recovered::Unrecorded(..) => Some(Fit::Present),
             Recovered::Debts(after) => Some(Fit::Debts(self.debts_from_recovery(after))),

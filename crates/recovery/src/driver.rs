@@ -88,6 +88,7 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
     driver.drive(&mut lanes, rule).await?;
     driver.await_escrow().await?;
     driver.close_wallets(&mut lanes).await?;
+    driver.raise_versions().await?;
     driver.leave_out_the_rest(lanes).await?;
     if mode == Mode::PastGaps {
         driver.list_debts().await?;
@@ -133,8 +134,8 @@ impl<S: Shards> Driver<'_, S> {
         // A payer's own lane says what its IDs mean, however late that is applied.
         let lost = self.loose.split_off(&self.plan.reused_ids()?).into_items(self.plan);
         for (item, fit) in self.try_each(lost, false).await? {
-            let is_refused = matches!(fit, Fit::Refused(_));
-            self.count(&item, if is_refused { Fit::Refused(REUSED.into()) } else { fit });
+            let why = format!("{REUSED} (it paid {})", item.payees());
+            self.count(&item, if matches!(fit, Fit::Refused(_)) { Fit::Refused(why) } else { fit });
         }
 
         // The tally of a recorded refund may count these, so they must not be taken off it again.
@@ -241,6 +242,18 @@ impl<S: Shards> Driver<'_, S> {
         self.leave_out_unless_present(others).await
     }
 
+    /// A late request that the lost cluster had ruled out stays so. These are no outcomes, and are not counted.
+    async fn raise_versions(&mut self) -> Result<()> {
+        let versions = self.plan.input.versions.iter();
+        let items = versions.map(|&(id, it)| Item::new(Recovered::Versions(id, it), id, 0));
+        for (item, fit) in self.try_each(items.collect(), true).await? {
+            if matches!(fit, Fit::Refused(_)) {
+                self.count(&item, fit);
+            }
+        }
+        Ok(())
+    }
+
     async fn leave_out_unless_present(&mut self, items: Vec<Item>) -> Result<()> {
         for (item, fit) in self.try_each(items, false).await? {
             if matches!(fit, Fit::Refused(_)) {
@@ -311,12 +324,11 @@ impl<S: Shards> Driver<'_, S> {
     }
 
     fn explain(&self, item: &Item, misfit: Fit) -> String {
-        let why = match misfit {
+        match misfit {
             _ if self.pays_unpayable(item) => "its payee is closed, or has another asset".into(),
             Fit::Refused(why) => why,
             _ => "its payer lacks the money, so earlier events are missing".into(),
-        };
-        item.payees().into_iter().fold(why, |why, payees| format!("{why} (it paid {payees})"))
+        }
     }
 
     fn pays_unpayable(&self, item: &Item) -> bool {

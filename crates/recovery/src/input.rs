@@ -1,7 +1,7 @@
 //! What a recovery is given.
 
 use anyhow::Result;
-use tollgate_ledger::{Fact, ShardId, ShardMap};
+use tollgate_ledger::{Fact, ShardId, ShardMap, WalletId, WalletVersions};
 
 /// One event of a lost shard.
 #[derive(Clone, Debug)]
@@ -30,6 +30,8 @@ pub struct Input<'a> {
     pub escrow_steps: Vec<Fact>,
     /// The openings and closings that an export's balances show. Before version 19 no event tells of them.
     pub wallets: Vec<Fact>,
+    /// The wallets' versions in the lost cluster's last books. A request can raise one without an event.
+    pub versions: Vec<(WalletId, WalletVersions)>,
     /// Whether a number that the events skip is a gap. An earlier release's export leaves some out.
     pub are_numbered: bool,
     /// Whether they may lack more than their gaps show.

@@ -71,11 +71,10 @@ impl Item {
     }
 
     /// Whom it pays, and how much. A name alone may also be that of another payment.
-    pub fn payees(&self) -> Option<String> {
-        let paid = self.parts().filter(|(_, step)| is_accepted(step));
+    pub fn payees(&self) -> String {
         let told =
             |(it, _): &(Transfer, _)| Some(format!("{} to wallet {}", it.amount, it.payee()?));
-        Some(Vec::from_iter(paid.filter_map(told)).join(", ")).filter(|it| !it.is_empty())
+        Vec::from_iter(self.parts().filter_map(told)).join(", ")
     }
 
     /// What the report calls it.
@@ -88,6 +87,7 @@ impl Item {
             Recovered::Closed(id) => format!("the closing of {id}"),
             Recovered::Bounded(id, ..) => format!("the bounds of {id}"),
             Recovered::Frozen(id, ..) => format!("the freeze of {id}"),
+            Recovered::Versions(id, _) => format!("the versions of {id}"),
             Recovered::Arrived(..)
             | Recovered::LastRun(_)
             | Recovered::Lending

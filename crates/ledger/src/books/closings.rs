@@ -16,9 +16,13 @@ impl Books {
     }
 
     pub(super) fn count_refused_closing(&mut self, id: WalletId) {
+        self.set_close_version(id, self.close_version(id) + 1);
+    }
+
+    pub(super) fn set_close_version(&mut self, id: WalletId, version: u64) {
         let counted = self.restraints.wallets_with(Counted::RefusedClosings);
         if self.wallet(id).is_some() || counted < self.wallet_count() + SPARE_COUNTS_MAX {
-            self.restraints.set_count(Counted::RefusedClosings, id, self.close_version(id) + 1);
+            self.restraints.set_count(Counted::RefusedClosings, id, version);
         } else {
             self.front.has_uncounted_closings = true;
         }

@@ -4,7 +4,7 @@
 //! have no say. Only the money must be there, until the last run [lends](Recovered::Lending) it. What had come back is refunded by the payer's shard at once, so
 //! it makes no difference that its payee has been opened since.
 
-use super::{Books, Breach, require};
+use super::{Books, Breach, require, versions::VERSION_MAX};
 use crate::{
     Amount, Archive, Asset, Attempt, Destination, Hold, HoldEnd, Kind, Leg, Membership, Reason,
     Receipt, Recovered, ShardId, Step, Tally, Transfer, VERSION_19,
@@ -155,6 +155,7 @@ impl Books {
                 *funding = Funding::Loan;
                 Ok(())
             }
+            Recovered::Versions(id, versions) => self.raise_versions(id, versions, archive),
             Recovered::Unrecorded(..) | Recovered::Debts(_) => Ok(()),
         }
     }
@@ -292,9 +293,9 @@ impl Books {
     }
 }
 
-/// An event's time becomes a version. Later requests count on from it, and JSON keeps a number exact up to 2^53.
+/// An event's time becomes a version.
 fn check_version_time(at_ms: u64) -> Result<(), Breach> {
-    require(at_ms < 1 << 52, "its time is out of range")
+    require(at_ms <= VERSION_MAX, "its time is out of range")
 }
 
 /// The transfer that has exactly these parts, with its label.

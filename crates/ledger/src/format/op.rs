@@ -90,6 +90,7 @@ enum StoredRecovered {
     Lending,
     Unrecorded(u16, u64),
     Debts(Option<WalletId>),
+    Versions(WalletId, crate::WalletVersions),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -216,6 +216,14 @@ fn the_steps_of_a_last_recovery_keep_their_bytes() {
 }
 
 #[test]
+fn recovered_versions_keep_their_bytes() {
+    use tollgate_ledger::{Op, Recovered::Versions, WalletVersions};
+    let versions = WalletVersions { freeze: 4, bounds: 5, close: 6 };
+    let op = Op::Recover(vec![Versions("3".parse().unwrap(), versions)]);
+    assert_eq!(postcard::to_stdvec(&op).unwrap(), [34, 1, 12, 3, 4, 5, 6]);
+}
+
+#[test]
 fn openings_and_closings_name_their_token_from_version_20() {
     use tollgate_ledger::{Op, Stage, TokenId, VERSION_19, VERSION_20};
     let (wallet, token) = ("3".parse().unwrap(), TokenId::of(&[7; 32]));

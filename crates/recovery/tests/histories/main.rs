@@ -101,6 +101,7 @@ impl Given {
             events: self,
             shared: self.shared.clone(),
             escrow_steps: Vec::new(),
+            versions: Vec::new(),
             wallets: Vec::new(),
             are_numbered: true,
             are_filtered: false,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tollgate_ledger::{Event, Fact, ShardId, ShardMap, Step, WalletId};
+use tollgate_ledger::{Event, Fact, ShardId, ShardMap, Step, WalletId, WalletVersions};
 use tollgate_recovery::{Record, Records, parent};
 
 use super::{
@@ -30,6 +30,8 @@ pub struct Events {
     pub newest_ms: u64,
     /// The openings and closings that an export's balances show. Before version 19 no event tells of them.
     pub wallets: Vec<Fact>,
+    /// The versions that an export lists.
+    pub versions: Vec<(WalletId, WalletVersions)>,
     /// Whether the files would number every event.
     pub are_numbered: bool,
     /// A file that says that it is filtered. No gap need show that, since what it lacks may come last.
@@ -46,6 +48,7 @@ impl Events {
             has_guesses: false,
             newest_ms: 0,
             wallets: Vec::new(),
+            versions: Vec::new(),
             are_numbered: true,
             filtered: None,
         };
@@ -174,8 +177,9 @@ fn files(path: &Path) -> Vec<PathBuf> {
         return vec![path.into()];
     }
     let events = Some(path.join("events.jsonl")).filter(|it| it.exists());
-    let balances = Some(path.join("balances.csv")).filter(|it| it.exists());
-    [events.unwrap_or_else(|| path.join("history.csv"))].into_iter().chain(balances).collect()
+    let books = ["balances.csv", "versions.csv"].map(|it| path.join(it));
+    let books = books.into_iter().filter(|it| it.exists());
+    [events.unwrap_or_else(|| path.join("history.csv"))].into_iter().chain(books).collect()
 }
 
 fn is_csv(path: &Path) -> bool {

@@ -78,7 +78,7 @@ pub async fn run(
     }
     let mut restored = Restored::new(&client);
     let through = restored.through().await?;
-    let (mut events, Later { escrow_steps, end_ms, unrecorded }) = match url {
+    let (mut events, Later { escrow_steps, end_ms, unrecorded, versions }) = match url {
         Some(url) => store::read(&client, (url, source), through.clone(), events).await?,
         None => (events, Later::default()),
     };
@@ -90,6 +90,7 @@ pub async fn run(
         shared,
         escrow_steps,
         wallets: take(&mut events.wallets),
+        versions: [versions, take(&mut events.versions)].concat(),
         are_numbered: events.are_numbered,
         are_filtered: events.filtered.is_some(),
         recent_after_ms: end_ms

@@ -1,4 +1,4 @@
-//! Reads an export's `balances.csv`, and the `history.csv` of one that an earlier release wrote.
+//! Reads an export's `balances.csv` and `versions.csv`, and the `history.csv` of one that an earlier release wrote.
 //!
 //! That history lacks some details, which follow from its other rows. A split has as many legs as its deciding
 //! rows show, and a capture keeps its hold unless it is the last of one that ended as captured. Only `holds.csv` has expiries.
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use tollgate_gateway::api::{Event, Text};
-use tollgate_ledger::{Asset, Fact, Hold, PartId, TransferId, WalletId};
+use tollgate_ledger::{Asset, Fact, Hold, PartId, TransferId, WalletId, WalletVersions};
 
 use super::{events::Events, stream};
 
@@ -19,6 +19,14 @@ struct Balance {
     wallet: WalletId,
     closed: bool,
     asset: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Versions {
+    wallet: WalletId,
+    freeze_version: u64,
+    bounds_version: u64,
+    close_version: u64,
 }
 
 #[derive(Deserialize)]
@@ -80,6 +88,13 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
             let asset = asset.map_or(Ok(Asset::DEFAULT), |it| it.parse())?;
             events.wallets.push(Fact::Opened(vec![wallet], asset));
             events.wallets.extend(closed.then_some(Fact::Closed(wallet)));
+            Ok(())
+        });
+    }
+    if path.ends_with("versions.csv") {
+        return each_row(path, |it: Versions| {
+            let (freeze, bounds, close) = (it.freeze_version, it.bounds_version, it.close_version);
+            events.versions.push((it.wallet, WalletVersions { freeze, bounds, close }));
             Ok(())
         });
     }
