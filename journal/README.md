@@ -30,6 +30,7 @@ in the repository.
 | [refunds](refunds.md) | The refund's shard asks the payment's, and counts refunds in its archive. One that comes back needs no rule |
 | [payroll](payroll.md) | A row is keyed by the payroll's name and its payee, and all state is in the ledger |
 | [runs](runs.md) | The ledger records a payroll's rows as write-once events, which replaced guessing from histories and holds |
+| [whose-row](whose-row.md) | Each payment of a payroll names its run, which replaced inferring that from holds and keys |
 | [generated-clients](generated-clients.md) | Go and Java are generated in CI as their guides say, and call every route |
 | [wallet-tools](wallet-tools.md) | `replaces` is the payroll's takeover, holds have an index by wallet, a search filters pages of history, and narrow scopes |
 | [groups](groups.md) | A group is one op that is tried on a draft, and waits in the line of each payer |
@@ -789,7 +790,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [611](bugs/bug-611-row-that-stood-twice-lost-its-place.md) | A row that stood twice in its batch lost its place |
 | [612](bugs/bug-612-batches-put-each-other-off.md) | Two batches put each other off at every resend |
 | [613](bugs/bug-613-old-gateways-batch-blocked-its-payer.md) | An old gateway's batch blocked its payer throughout an outage |
-| [614](bugs/bug-614-lost-holds-key-goes-to-another-owner.md) | After a last run, a lost hold's key goes to another owner's payroll (open) |
+| [614](bugs/bug-614-lost-holds-key-goes-to-another-owner.md) | After a last run, a lost hold's key goes to another owner's payroll |
 | [615](bugs/bug-615-recovered-retry-counted-for-two-rows.md) | A recovered retry counted for two rows |
-| [616](bugs/bug-616-mistyped-owner-and-other-keys.md) | A mistyped owner pays rows again that were paid under other keys (open) |
+| [616](bugs/bug-616-mistyped-owner-and-other-keys.md) | A mistyped owner pays rows again that were paid under other keys |
 | [617](bugs/bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | The last run keeps a reused key's lost payment, and refuses the acknowledged one (open) |

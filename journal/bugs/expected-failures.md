@@ -9,11 +9,8 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A version that a recovery does not bring back](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 588](bug-588-recovery-resets-a-version.md) | `a_freeze_that_was_outdated_stays_so_after_a_restore_and_a_recovery` |
 | [A payroll of an earlier release](../../docs/known-issues.md#a-payroll-of-an-earlier-release) | no fix, bugs [527](bug-527-repeat-forgotten-with-the-horizon.md), [530](bug-530-namesakes-shared-keys.md) and [353](bug-353-payroll-paid-again.md) | `a_row_of_version_19_is_found_after_the_horizon_has_jumped`, `a_row_that_version_19_has_recorded_for_two_owners_is_paid_for_each`, `a_former_payer_is_found_however_busy_the_payee_has_been` |
 | [A webhook that has missed a restore](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 547](bug-547-webhook-after-a-restore.md) | `test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered` |
-| [A row that nine payers have had](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 592](bug-592-repeat-from-another-payer-missed.md) | `a_row_is_found_however_many_payers_have_had_its_like` |
-| [A payroll whose hold was lost](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 600](bug-600-rows-recovered-without-their-hold.md) | `test_rows_whose_hold_is_lost_with_their_run_are_not_paid_again[neither]` |
-| [A lost hold's key goes to another owner](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 614](bug-614-lost-holds-key-goes-to-another-owner.md) | `test_a_payroll_is_not_paid_again_after_a_namesake_has_taken_its_lost_holds_key` |
+| [A payroll of an earlier release](../../docs/known-issues.md#a-payroll-of-an-earlier-release) | no fix, bugs [593](bug-593-delayed-amendment-undid-a-later-one.md) and [600](bug-600-rows-recovered-without-their-hold.md) | `test_an_amendment_that_was_held_up_undoes_no_later_one_at_version_19[old servers and a short delay]`, which may pass on a crowded machine, and `test_an_unnamed_row_of_the_last_release_is_noticed_under_another_name` |
 | [The last run keeps a reused key's lost payment](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 617](bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | `test_a_reused_key_keeps_the_payers_payment_although_that_has_no_end` |
-| [A mistyped owner, and other keys](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 616](bug-616-mistyped-owner-and-other-keys.md) | `a_mistyped_owner_does_not_pay_rows_that_had_keys_of_their_own` |
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_most_others_are_away` |
