@@ -24,7 +24,7 @@ use crate::{
 
 /// How long a gateway may answer nothing at all while it owes something. One slow answer proves
 /// nothing: a safe transfer rightly waits for as long as its payee's shard is down.
-const SILENCE_MAX_US: u64 = 200_000;
+pub const SILENCE_MAX_US: u64 = 200_000;
 
 /// Added to the client's deadline, so that the gateway's own timeout is heard first.
 const GRACE: Duration = Duration::from_secs(2);

@@ -8,6 +8,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -17,11 +18,13 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, duplex},
     net::{TcpListener, TcpStream},
     sync::mpsc,
+    time::sleep,
 };
 use tollgate_client::{Client, GatewayUrl, HttpVersion, Options};
 use tollgate_ledger::{Amount, Kind, Tier, Transfer};
 
 use super::{
+    gateways::SILENCE_MAX_US,
     http2::Http2,
     protocol::{Message, Protocol, Tag},
     *,
@@ -106,15 +109,26 @@ async fn answer(
     stream.send_data(answer_to(request.uri().path()).into(), true)
 }
 
-async fn lane(gateways: &[String], http_version: HttpVersion, deadline: Duration) -> Http {
+async fn context(
+    gateways: &[String],
+    http_version: HttpVersion,
+    deadline: Duration,
+) -> LoadContext {
     let client = Client::new(cluster(&Arc::default()).await, Options::default()).unwrap();
     let options = Options { deadline, ..Options::default() };
     let context = LoadContext::new(client, options, Recorder::default());
-    // With so many lanes, each opens one connection of HTTP/2.
-    let context = LoadContext { gateways: gateways.into(), http_version, lanes: 12, ..context };
-    let mut http = Http::new(&context).unwrap();
+    LoadContext { gateways: gateways.into(), http_version, ..context }
+}
+
+async fn connected(context: &LoadContext) -> Http {
+    let mut http = Http::new(context).unwrap();
     http.connect().await;
     http
+}
+
+/// One of so many lanes that each opens a single connection of HTTP/2.
+async fn lane(gateways: &[String], version: HttpVersion, deadline: Duration) -> Http {
+    connected(&LoadContext { lanes: 12, ..context(gateways, version, deadline).await }).await
 }
 
 fn pay(http: &mut Http, slot: usize) {
@@ -285,29 +299,58 @@ async fn requests_follow_a_hint_and_otherwise_take_turns() {
             urls.push(url.await);
         }
         *hint.lock().unwrap() = format!("{}; shard=0; shards=2", &urls[1]["http://".len()..]);
-        let mut http = lane(&urls, version, PATIENCE).await;
-        for expected in [[10, 10], [0, 20]] {
-            read_all(&mut http, 1..21).await;
-            let counts = counts.each_ref().map(|it| it.swap(0, Relaxed));
-            // On a crowded machine a gateway can seem silent, and both are then asked.
-            assert!(counts == expected || counts.iter().sum::<usize>() > 20, "{counts:?}");
-        }
+        let shares = loop {
+            let (mut http, began) = (lane(&urls, version, PATIENCE).await, Instant::now());
+            let mut shares = Vec::new();
+            for _ in 0..2 {
+                read_all(&mut http, 1..21).await;
+                shares.push(counts.each_ref().map(|it| it.swap(0, Relaxed)));
+            }
+            // A stall of this machine makes a gateway seem silent, and it is then rightly shunned.
+            if began.elapsed() < Duration::from_micros(SILENCE_MAX_US) {
+                break shares;
+            }
+            drop(http);
+            sleep(Duration::from_millis(100)).await;
+            counts.iter().for_each(|it| it.store(0, Relaxed));
+        };
+        assert_eq!(shares, [[10, 10], [0, 20]]);
     }
 }
 
-#[tokio::test]
-async fn the_turns_of_http2_are_spread_over_its_connections() {
+/// A lane with one gateway, which notes the port of each request's connection.
+async fn lane_noting_ports(
+    http_version: HttpVersion,
+    peak_per_s: f64,
+) -> (Http, Arc<Mutex<Vec<u16>>>) {
     let used = Arc::new(Mutex::new(Vec::new()));
     let noted = used.clone();
     let url = gateway(move |socket| {
         let (port, noted) = (socket.peer_addr().unwrap().port(), noted.clone());
-        serve(socket, HttpVersion::Http2, String::new(), move || noted.lock().unwrap().push(port))
+        serve(socket, http_version, String::new(), move || noted.lock().unwrap().push(port))
     });
-    let client = Client::new(cluster(&Arc::default()).await, Options::default()).unwrap();
-    let mut context = LoadContext::new(client, Options::default(), Recorder::default());
-    (context.gateways, context.http_version) = (vec![url.await], HttpVersion::Http2);
-    let mut http = Http::new(&context).unwrap();
-    http.connect().await;
+    let context = context(&[url.await], http_version, PATIENCE).await;
+    (connected(&LoadContext { peak_per_s, ..context }).await, used)
+}
+
+#[tokio::test]
+async fn http1_starts_with_a_pool_for_its_load_and_reuses_the_last_connection() {
+    let (mut http, used) = lane_noting_ports(HttpVersion::Http1, 2_500.0).await;
+    let (warm, began) = (http.gateways.connections(), Instant::now());
+    assert!((50..60).contains(&warm), "{warm}");
+    for _ in 0..50 {
+        read_all(&mut http, 1..2).await;
+    }
+    // Each sweep brings up one that has been idle.
+    let sweeps = began.elapsed().div_duration_f64(SWEEP_GAP) as usize + 1;
+    assert!(BTreeSet::from_iter(used.lock().unwrap().iter()).len() <= 1 + sweeps);
+    read_all(&mut http, 1..41).await;
+    assert_eq!(http.gateways.connections(), warm);
+}
+
+#[tokio::test]
+async fn the_turns_of_http2_are_spread_over_its_connections() {
+    let (mut http, used) = lane_noting_ports(HttpVersion::Http2, 0.0).await;
     for _ in 0..12 {
         read_all(&mut http, 1..6).await;
     }
@@ -340,9 +383,8 @@ async fn what_a_silent_or_dead_gateway_owes_goes_to_another_and_is_taken_back() 
         let good = gateway(move |socket| serve(socket, version, String::new(), || ()));
         let dead = tollgate_wire::tcp::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let dead_url = format!("http://{}", dead.local_addr().unwrap().as_socket().unwrap());
-        for urls in [[silent.await, good.await]].iter().flat_map(|[silent, good]| {
-            [[silent.clone(), good.clone()], [dead_url.clone(), good.clone()]]
-        }) {
+        let good = good.await;
+        for urls in [[silent.await, good.clone()], [dead_url.clone(), good]] {
             let mut http = lane(&urls, version, PATIENCE).await;
             read_all(&mut http, 1..5).await;
             if urls[0] != dead_url {
