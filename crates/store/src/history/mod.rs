@@ -2,6 +2,7 @@
 //! on its [shelf](Shelf), and [reads](read) them from there once the retention has forgotten them. Before that,
 //! it [proves](proof) that the attached store has them, and [mends](mend) what that lacks.
 
+mod balances;
 mod catalogue;
 mod inspector;
 mod keeper;

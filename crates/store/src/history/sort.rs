@@ -2,19 +2,22 @@
 
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BinaryHeap, binary_heap::PeekMut},
     io::{self, BufRead, BufReader, Cursor, Read, Write},
     ops::Range,
     path::Path,
 };
 
 use anyhow::Result;
+use tollgate_ledger::prefetch;
 use tollgate_storage::{ScratchFile, let_others_run, sort_in_steps};
 
 use super::catalogue::Key;
 
 /// What is read at once of each run in the file.
 const BUFFER_BYTES: usize = 16 << 10;
+const RESERVED_BYTES_MAX: usize = 8 << 20;
+const WRITTEN_AT_ONCE: usize = 64;
 
 pub struct Sorter<'a> {
     folder: &'a Path,
@@ -28,7 +31,9 @@ pub struct Sorter<'a> {
 impl<'a> Sorter<'a> {
     /// It holds about `run_bytes` in memory, and the rest in `folder`.
     pub fn new(folder: &'a Path, run_bytes: usize) -> Self {
-        let (records, places, file, runs) = Default::default();
+        let (places, file, runs) = Default::default();
+        // Growing would copy megabytes, and room that is never touched costs nothing.
+        let records = Vec::with_capacity(run_bytes.min(RESERVED_BYTES_MAX));
         Self { folder, run_bytes, records, places, file, runs }
     }
 
@@ -61,17 +66,29 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
+    /// Each record is behind a head: a byte with the head's length, and then how far the first part of the key
+    /// has risen, the second part, and the record's length.
     fn write_run(&mut self, mut to: impl Write) -> io::Result<()> {
         sort_in_steps(&mut self.places, |&(key, _)| key);
-        for (nth, ((group, number), Range { start, end })) in self.places.drain(..).enumerate() {
-            if nth.is_multiple_of(256) {
-                let_others_run();
+        let (mut bytes, mut before) = (Vec::new(), 0);
+        for some in self.places.chunks(WRITTEN_AT_ONCE) {
+            let record =
+                |place: &Range<u32>| &self.records[place.start as usize..place.end as usize];
+            // They are all over the buffer, so their misses of the cache should overlap.
+            let ends = some.iter().flat_map(|it| [record(&it.1).first(), record(&it.1).last()]);
+            ends.flatten().for_each(prefetch);
+            for &((group, number), ref place) in some {
+                let start = bytes.len();
+                bytes.push(0);
+                tollgate_ledger::encode(&(group - before, number, place.len()), &mut bytes);
+                (bytes[start], before) = ((bytes.len() - start - 1) as u8, group);
+                bytes.extend_from_slice(record(place));
             }
-            to.write_all(
-                [group, number, (end - start).into()].map(u64::to_le_bytes).as_flattened(),
-            )?;
-            to.write_all(&self.records[start as usize..end as usize])?;
+            to.write_all(&bytes)?;
+            bytes.clear();
+            let_others_run();
         }
+        self.places.clear();
         self.records.clear();
         to.flush()
     }
@@ -81,32 +98,37 @@ impl<'a> Sorter<'a> {
         let mut last = Vec::new();
         self.write_run(&mut last)?;
         (self.records, self.places) = Default::default();
-        let mut runs: Vec<Box<dyn BufRead>> = vec![Box::new(Cursor::new(last))];
+        let mut runs: Vec<Box<dyn Read>> = vec![Box::new(Cursor::new(last))];
         for (file, left) in self.file.iter().cycle().zip(self.runs.drain(..)) {
-            runs.push(Box::new(BufReader::with_capacity(BUFFER_BYTES, Stretch { file, left })));
+            runs.push(Box::new(Stretch { file, left }));
         }
+        let mut runs =
+            Vec::from_iter(runs.into_iter().map(|it| BufReader::with_capacity(BUFFER_BYTES, it)));
         let (mut heads, mut record) = (BinaryHeap::new(), Vec::new());
         for (place, run) in runs.iter_mut().enumerate() {
-            heads.extend(read_head(run)?.map(|it| Reverse((it, place))));
+            heads.extend(read_head(run, 0)?.map(|it| Reverse((it, place))));
         }
-        while let Some(Reverse(([.., length], place))) = heads.pop() {
+        while let Some(mut least) = heads.peek_mut() {
+            let Reverse(([group, _, length], place)) = *least;
             record.resize(length as usize, 0);
             runs[place].read_exact(&mut record)?;
             take(&record)?;
-            heads.extend(read_head(&mut runs[place])?.map(|it| Reverse((it, place))));
+            match read_head(&mut runs[place], group)? {
+                Some(head) => *least = Reverse((head, place)),
+                None => _ = PeekMut::pop(least),
+            }
         }
         Ok(())
     }
 }
 
-/// The key and the length of a run's next record.
-fn read_head(run: &mut impl BufRead) -> io::Result<Option<[u64; 3]>> {
-    if run.fill_buf()?.is_empty() {
-        return Ok(None);
-    }
-    let mut head = [[0; 8]; 3];
-    run.read_exact(head.as_flattened_mut())?;
-    Ok(Some(head.map(u64::from_le_bytes)))
+/// The key and the length of a run's next record, given the first part of the key `before`.
+fn read_head(run: &mut impl BufRead, before: u64) -> Result<Option<[u64; 3]>> {
+    let Some(&length) = run.fill_buf()?.first() else { return Ok(None) };
+    let head = &mut [0; 1 << u8::BITS][..=length.into()];
+    run.read_exact(head)?;
+    let [risen, number, length]: [u64; 3] = postcard::from_bytes(&head[1..])?;
+    Ok(Some([before + risen, number, length]))
 }
 
 struct Stretch<'a> {

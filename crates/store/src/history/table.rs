@@ -19,7 +19,7 @@ use parquet::{
     },
     schema::{parser::parse_message_type, types::SchemaDescriptor},
 };
-use tollgate_ledger::{Event, Fact, Signed, Step, Transfer, WalletId};
+use tollgate_ledger::{Asset, Event, Fact, Signed, Step, Transfer, WalletId};
 use tollgate_storage::let_others_run;
 
 use super::catalogue::{Bounds, Extent, Key, Part, Table};
@@ -55,6 +55,15 @@ pub fn record(key: Key, Signed(balance): Signed, event: &[u8], into: &mut Vec<u8
     into.extend_from_slice(event);
 }
 
+/// Gives a record's key and balance, and then its event.
+fn take_head(record: &[u8]) -> postcard::Result<((Key, i128), &[u8])> {
+    postcard::take_from_bytes(record)
+}
+
+fn decode(event: &[u8]) -> Result<Event> {
+    Event::decode(event).context("cannot decode an event; run the release that wrote it")
+}
+
 /// A record that has been taken apart.
 pub struct Row {
     pub key: Key,
@@ -64,12 +73,12 @@ pub struct Row {
 
 impl Row {
     fn parse(record: Bytes) -> Result<Self> {
-        let ((key, balance), event) = postcard::take_from_bytes(&record)?;
+        let ((key, balance), event) = take_head(&record)?;
         Ok(Self { key, balance: Signed(balance), event: record.slice_ref(event) })
     }
 
     pub fn event(&self) -> Result<Event> {
-        Event::decode(&self.event).context("cannot decode an event; run the release that wrote it")
+        decode(&self.event)
     }
 
     pub fn bytes(&self) -> usize {
@@ -164,7 +173,8 @@ impl FileWriter {
     }
 
     fn end_group(&mut self) -> Result<()> {
-        let (all, mut start) = (Bytes::from(std::mem::take(&mut self.records)), 0);
+        let room = Vec::with_capacity(self.records.capacity());
+        let (all, mut start) = (Bytes::from(std::mem::replace(&mut self.records, room)), 0);
         let next = |end| all.slice(std::mem::replace(&mut start, end)..end);
         let records = Vec::from_iter(self.ends.drain(..).map(next));
         let Some(first) = records.first().cloned() else { return Ok(()) };
@@ -183,29 +193,41 @@ impl FileWriter {
 
 type Group<'a, W> = SerializedRowGroupWriter<'a, W>;
 
+struct Entry {
+    wallet: WalletId,
+    number: u64,
+    balance: i128,
+    event: Event,
+}
+
 fn write_entries(group: &mut Group<impl Write + Send>, records: &[Bytes]) -> Result<()> {
     let entry = |record: &Bytes| {
-        let row = Row::parse(record.clone())?;
-        anyhow::Ok((row.event()?, WalletId::new(row.key.0).context("no wallet")?, row))
+        let (((wallet, number), balance), event) = take_head(record)?;
+        let wallet = WalletId::new(wallet).context("no wallet")?;
+        anyhow::Ok(Entry { wallet, number, balance, event: decode(event)? })
     };
-    let entries = records.iter().map(entry).collect::<Result<Vec<_>>>()?;
-    let (events, rows) = (entries.iter().map(|it| &it.0), entries.iter().map(|it| &it.2));
+    let mut entries = Vec::with_capacity(records.len());
+    for some in records.chunks(GROUP_ROWS / 4) {
+        some.iter().try_for_each(|it| entry(it).map(|it| entries.push(it)))?;
+        let_others_run();
+    }
+    let (events, rows) = (entries.iter().map(|it| &it.event), entries.iter());
     let steps = events.clone().map(transfer_step);
     let transfers = steps.clone().map(|it| it.map(|(transfer, _)| transfer));
 
-    numbers(group, rows.clone().map(|it| Some(it.key.0)))?;
-    numbers(group, rows.clone().map(|it| Some(it.key.1)))?;
+    numbers(group, rows.clone().map(|it| Some(it.wallet.get())))?;
+    numbers(group, rows.clone().map(|it| Some(it.number)))?;
     numbers(group, events.clone().map(|it| Some(it.at_ms)))?;
-    amounts(group, entries.iter().map(|(event, wallet, _)| event.change_of(*wallet)))?;
-    amounts(group, rows.map(|it| it.balance.0))?;
-    texts(group, events.map(Event::step_name))?;
+    amounts(group, rows.clone().map(|it| it.event.change_of(it.wallet)))?;
+    amounts(group, rows.map(|it| it.balance))?;
+    names(group, events.map(Event::step_name))?;
     texts(group, transfers.clone().map(|it| Some(it?.part_id())))?;
-    texts(group, transfers.clone().map(|it| Some(it?.kind.row_name())))?;
+    names(group, transfers.clone().map(|it| Some(it?.kind.row_name())))?;
     numbers(group, transfers.clone().map(|it| Some(it?.payer()?.get())))?;
     numbers(group, transfers.clone().map(|it| Some(it?.payee()?.get())))?;
     numbers(group, transfers.clone().map(|it| Some(it?.amount.0)))?;
-    texts(group, transfers.clone().map(|it| Some(it?.asset())))?;
-    texts(group, steps.map(|it| it?.1.reason_name()))?;
+    assets(group, transfers.clone().map(|it| Some(it?.asset())))?;
+    names(group, steps.map(|it| it?.1.reason_name()))?;
     texts(group, transfers.clone().map(|it| it?.refund_of()))?;
     texts(group, transfers.map(|it| Some(it?.reference()?.as_str())))
 }
@@ -231,6 +253,30 @@ fn amounts(group: &mut Group<impl Write + Send>, values: impl Iterator<Item = i1
     column::<FixedLenByteArrayType>(group, all.chunks(size_of::<i128>()).map(amount))
 }
 
+fn names(
+    group: &mut Group<impl Write + Send>,
+    values: impl Iterator<Item = Option<&'static str>>,
+) -> Result<()> {
+    column::<ByteArrayType>(group, values.map(|it| Some(Bytes::from(it?).into())))
+}
+
+/// Most rows have the asset of the row before, so that is spelled only once.
+fn assets(
+    group: &mut Group<impl Write + Send>,
+    values: impl Iterator<Item = Option<Asset>>,
+) -> Result<()> {
+    // An empty slice of its own would point nowhere, and `memcmp` can take ten times as long over that.
+    let mut last = (Asset::DEFAULT, ByteArray::from(Bytes::from(&RECORD[..0])));
+    let spell = |asset: Option<Asset>| {
+        let asset = asset?;
+        if last.0 != asset {
+            last = (asset, asset.to_string().as_str().into());
+        }
+        Some(last.1.clone())
+    };
+    column::<ByteArrayType>(group, values.map(spell))
+}
+
 fn texts(
     group: &mut Group<impl Write + Send>,
     values: impl Iterator<Item = Option<impl Display>>,
@@ -250,11 +296,15 @@ fn column<T: DataType>(
     group: &mut Group<impl Write + Send>,
     values: impl Iterator<Item = Option<T::T>>,
 ) -> Result<()> {
-    let mut levels = Vec::new();
-    let values = Vec::from_iter(values.inspect(|it| levels.push(it.is_some().into())).flatten());
+    let (mut levels, mut present) =
+        (Vec::with_capacity(GROUP_ROWS), Vec::with_capacity(GROUP_ROWS));
+    for value in values {
+        levels.push(value.is_some().into());
+        present.extend(value);
+    }
     let mut column = group.next_column()?.context("the schema has too few columns")?;
     let_others_run();
-    column.typed::<T>().write_batch(&values, Some(&levels), None)?;
+    column.typed::<T>().write_batch(&present, Some(&levels), None)?;
     let_others_run();
     Ok(column.close()?)
 }

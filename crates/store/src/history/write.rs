@@ -1,15 +1,18 @@
 //! Turns the events that a shelf lacks into volumes. It runs on a thread that may wait.
 
-use std::{mem, ops::ControlFlow, path::PathBuf};
+use std::{
+    io, mem,
+    ops::{ControlFlow, Range},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use foldhash::{HashMap, HashMapExt};
 use tollgate_ledger::{Books, Event, ShardId, ShardMap, ShelfStep, Signed, WalletId};
-use tollgate_storage::let_others_run;
 
 use super::{
     DAY_MS, Events,
+    balances::{Balances, CHANGES_AT_ONCE},
     catalogue::{self, Bounds, Extent, FAN_OUT, INDEX, Node, Part, Table, topic_key},
     sort::Sorter,
     table::{self, FileWriter},
@@ -52,42 +55,20 @@ impl Place {
     /// Takes the balances to just after another event.
     pub fn seek(&mut self, events: &dyn Events, through: u64) -> Result<()> {
         let ((shard, map), sign) = (self.shard, if through < self.through { -1 } else { 1 });
+        let mut changes = Vec::new();
         events.each(through.min(self.through), through.max(self.through), &mut |_, event| {
             for id in event.histories().filter(|&id| map.shard_of(id) == shard) {
-                self.balances.add(id, sign * event.change_of(id));
+                changes.push((id, sign * event.change_of(id)));
+            }
+            if changes.len() >= CHANGES_AT_ONCE {
+                self.balances.add(&mut changes);
+                changes.clear();
             }
             Ok(ControlFlow::Continue(()))
         })?;
+        self.balances.add(&mut changes);
         self.through = through;
         Ok(())
-    }
-}
-
-/// Those of all of a shard's wallets. As bytes they need no padding, so a wallet takes 29 to 57 bytes.
-struct Balances(HashMap<WalletId, [u8; 16]>);
-
-impl Balances {
-    /// It lets go of the books at once, since they cost a second copy of each wallet that changes meanwhile.
-    fn of(books: Books) -> Self {
-        let mut all = HashMap::with_capacity(books.wallet_count() as usize);
-        for (nth, (id, wallet)) in books.wallets().enumerate() {
-            if nth.is_multiple_of(256) {
-                let_others_run();
-            }
-            all.insert(id, books.final_balance(id, wallet).0.to_ne_bytes());
-        }
-        Self(all)
-    }
-
-    /// Gives the new balance. A wallet that was never opened has events too, but they change nothing.
-    fn add(&mut self, wallet: WalletId, change: i128) -> i128 {
-        if change == 0 && !self.0.contains_key(&wallet) {
-            return 0;
-        }
-        let bytes = self.0.entry(wallet).or_default();
-        let balance = i128::from_ne_bytes(*bytes) + change;
-        *bytes = balance.to_ne_bytes();
-        balance
     }
 }
 
@@ -136,7 +117,7 @@ impl Job<'_> {
         let (after, (shard, map)) = (place.through, place.shard);
         let mut volume = Volume::new(self.new_folder(after));
         let [mut entries, mut keys] = [(); 2].map(|()| Sorter::new(&self.scratch, RUN_BYTES));
-        let (mut bytes, mut record, mut day) = (Vec::new(), Vec::new(), None);
+        let (mut waiting, mut record, mut day) = (Waiting::default(), Vec::new(), None);
         let (mut times, mut topic_keys) = (Bounds::default(), [Bounds::default(); 2]);
         let last = last.min(after + self.events_max);
         self.events.each(after, last, &mut |number, event| {
@@ -145,15 +126,15 @@ impl Job<'_> {
             {
                 return Ok(ControlFlow::Break(()));
             }
-            bytes.clear();
-            event.encode(&mut bytes);
-            table::record((0, number), Signed(0), &bytes, &mut record);
+            let start = waiting.events.len();
+            event.encode(&mut waiting.events);
+            let bytes = &waiting.events[start..];
+            table::record((0, number), Signed(0), bytes, &mut record);
             volume.push(Table::Events, &record, Some(event.at_ms))?;
             // From before a doubling, each half stores the entries of its own wallets.
             for id in event.histories().filter(|&id| map.shard_of(id) == shard) {
-                let balance = place.balances.add(id, event.change_of(id));
-                table::record((id.get(), number), Signed(balance), &bytes, &mut record);
-                entries.push((id.get(), number), &record)?;
+                waiting.changes.push((id, event.change_of(id)));
+                waiting.places.push((number, start..waiting.events.len()));
             }
             let topic = event.topic().map(|topic| {
                 let key = topic_key(topic);
@@ -161,14 +142,18 @@ impl Job<'_> {
                 (key, &[][..])
             });
             let chains = event.shared_chains().into_iter().flatten();
-            for (key, event) in chains.map(|it| (it.into(), &bytes[..])).chain(topic) {
+            for (key, event) in chains.map(|it| (it.into(), bytes)).chain(topic) {
                 table::record((key, number), Signed(0), event, &mut record);
                 keys.push((key, number), &record)?;
+            }
+            if number.is_multiple_of(CHANGES_AT_ONCE as u64) {
+                waiting.enter(&mut place.balances, &mut entries)?;
             }
             times.add(event.at_ms);
             place.through = number;
             Ok(ControlFlow::Continue(()))
         })?;
+        waiting.enter(&mut place.balances, &mut entries)?;
         ensure!(place.through > after, "a volume has no events");
         volume.end_file(Table::Events)?;
         entries.close()?;
@@ -229,6 +214,28 @@ impl Job<'_> {
 
     fn new_folder(&self, after: u64) -> Bucket {
         self.bucket.within(&format!("{after:012}-{:016x}", rand::random::<u64>()))
+    }
+}
+
+/// Entries that wait for their balances.
+#[derive(Default)]
+struct Waiting {
+    events: Vec<u8>,
+    changes: Vec<(WalletId, i128)>,
+    /// For each change: the number of its event, and where that is in `events`.
+    places: Vec<(u64, Range<usize>)>,
+}
+
+impl Waiting {
+    fn enter(&mut self, balances: &mut Balances, entries: &mut Sorter) -> io::Result<()> {
+        balances.add(&mut self.changes);
+        let mut record = Vec::new();
+        for ((id, balance), (number, place)) in self.changes.drain(..).zip(self.places.drain(..)) {
+            table::record((id.get(), number), Signed(balance), &self.events[place], &mut record);
+            entries.push((id.get(), number), &record)?;
+        }
+        self.events.clear();
+        Ok(())
     }
 }
 
