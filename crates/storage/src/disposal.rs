@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         LazyLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::{self, SyncSender},
     },
     thread,
@@ -28,9 +29,21 @@ const GRACE: Duration = Duration::from_millis(500);
 const LEISURE: Duration = Duration::from_secs(2);
 const WAITING_MAX: usize = 64;
 
+/// How many files wait for the thread.
+static BACKLOG: AtomicUsize = AtomicUsize::new(0);
+
 /// Deletes a file.
 pub(crate) fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
     dispose_of(path.as_ref(), || fs::remove_file(&path))
+}
+
+/// Deletes one of very many files, unless it would have to be freed at once. Says whether it has.
+pub(crate) fn remove_file_in_turn(path: &Path) -> io::Result<bool> {
+    // The rest of the room is for files that cannot wait.
+    if BACKLOG.load(Relaxed) >= WAITING_MAX / 2 && Doomed::open(path).is_some() {
+        return Ok(false);
+    }
+    remove_file(path).map(|()| true)
 }
 
 /// Renames a file, in place of any other of that name.
@@ -43,7 +56,10 @@ fn dispose_of(path: &Path, take_name: impl FnOnce() -> io::Result<()>) -> io::Re
         let (sender, receiver) = mpsc::sync_channel(WAITING_MAX);
         let work = || {
             crate::give_way();
-            receiver.into_iter().for_each(|it: Doomed| _ = it.shorten());
+            for doomed in receiver {
+                _ = Doomed::shorten(&doomed);
+                BACKLOG.fetch_sub(1, Relaxed);
+            }
         };
         thread::Builder::new().name("disposal".into()).spawn(work).ok();
         sender
@@ -52,7 +68,10 @@ fn dispose_of(path: &Path, take_name: impl FnOnce() -> io::Result<()>) -> io::Re
     let doomed = Doomed::open(path).filter(|_| !is_in_memory(path));
     take_name()?;
     if let Some(doomed) = doomed {
-        WAITING.try_send(Doomed { since: Instant::now(), ..doomed }).ok();
+        BACKLOG.fetch_add(1, Relaxed);
+        if WAITING.try_send(Doomed { since: Instant::now(), ..doomed }).is_err() {
+            BACKLOG.fetch_sub(1, Relaxed);
+        }
     }
     Ok(())
 }

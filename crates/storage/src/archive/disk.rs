@@ -141,25 +141,6 @@ impl Disk {
         }
     }
 
-    /// Deletes the tables in `folder` whose numbers are below `end`. Those below `start` are gone
-    /// already, if that is known.
-    pub fn delete(&self, folder: &str, start: Option<u64>, end: u64) -> Result<()> {
-        let folder = self.dir.join(folder);
-        let delete =
-            |number: u64| match crate::disposal::remove_file(folder.join(number.to_string())) {
-                Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-                _ => Ok(()),
-            };
-        if let Some(start) = start {
-            return Ok((start..end).try_for_each(delete)?);
-        }
-        for entry in fs::read_dir(&folder).map_err(classify)? {
-            let number = entry?.file_name().to_str().and_then(|name| name.parse().ok());
-            number.filter(|&number| number < end).map_or(Ok(()), delete)?;
-        }
-        Ok(())
-    }
-
     fn blame(&self, name: Name, error: io::Error) -> Error {
         classify(io::Error::new(error.kind(), format!("{}: {error}", self.path(name).display())))
     }

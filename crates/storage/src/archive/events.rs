@@ -19,7 +19,7 @@ use std::{
     io::ErrorKind,
     ops::Range,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
@@ -32,6 +32,7 @@ use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Checksum, Disk, EVENT_TABLES, Name, Read, unreadable},
     lives::{Lives, OTHER_LIFE},
     published::Published,
+    shedding::Shedding,
     store::{BLOCK_EVENTS, Floor},
     write_chunks::{Pacing, Rests},
 };
@@ -47,8 +48,6 @@ const TABLE_EVENTS: u64 = TABLE_BLOCKS * BLOCK_EVENTS;
 /// The piece after a table's blocks, which has the end of each.
 const OFFSETS: u64 = TABLE_BLOCKS;
 const OFFSETS_BYTES: usize = TABLE_BLOCKS as usize * size_of::<u32>() + CHECKSUM_BYTES;
-/// More tables than this are deleted from a list of the folder, since a copy may skip very many.
-const DELETED_BLINDLY_MAX: u64 = 1 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Head {
@@ -99,8 +98,7 @@ pub(super) struct Events {
     is_confirmed: AtomicBool,
     /// Whether the head lists this life.
     has_life: AtomicBool,
-    /// The tables below this number have been deleted since the opening.
-    deleted_below: Mutex<Option<u64>>,
+    shedding: Mutex<Shedding>,
 }
 
 impl Events {
@@ -124,9 +122,9 @@ impl Events {
         };
         head.check_table(&disk, head.table(), &head.offsets)?;
         let is_confirmed = (!disk.path(Name::Head).try_exists()?).into();
-        let (head, (is_named, has_life, deleted_below)) =
-            (Published::new(head), Default::default());
-        Ok(Self { disk, pacing, head, is_named, is_confirmed, has_life, deleted_below })
+        let (head, (is_named, has_life)) = (Published::new(head), Default::default());
+        let shedding = Shedding::new(disk.dir.join(EVENT_TABLES)).into();
+        Ok(Self { disk, pacing, head, is_named, is_confirmed, has_life, shedding })
     }
 
     pub fn head(&self) -> Head {
@@ -254,13 +252,16 @@ impl Events {
 
     /// Deletes the tables that hold nothing after event `dropped`, which a durable head allows.
     pub fn drop_through(&self, dropped: u64) -> Result<()> {
-        let mut deleted_below = self.deleted_below.lock().expect("no job follows one that panics");
-        if let end @ 1.. = dropped / TABLE_EVENTS {
-            let start = deleted_below.filter(|start| end <= start + DELETED_BLINDLY_MAX);
-            self.disk.delete(EVENT_TABLES, start, end)?;
-            *deleted_below = Some(end);
-        }
-        Ok(())
+        self.shedding().step(dropped / TABLE_EVENTS)
+    }
+
+    /// Whether [`Self::drop_through`] has left some for its next call.
+    pub fn is_shedding(&self) -> bool {
+        self.shedding().is_behind()
+    }
+
+    fn shedding(&self) -> MutexGuard<'_, Shedding> {
+        self.shedding.lock().expect("no job follows one that panics")
     }
 
     /// Verifies the last table with a number below `below`, and gives its number and size.

@@ -15,6 +15,8 @@ pub(super) enum Kind {
     Read,
     Write,
     Compact,
+    /// Compacting again, for the forgotten tables that had to wait.
+    Shed,
     BuildFilter,
     SaveMarkers,
     Sweep,

@@ -152,7 +152,7 @@ impl Pool {
         let queue = match kind {
             Kind::Read => &self.reads,
             Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
-            Kind::Compact | Kind::Scrub => &self.upkeep,
+            Kind::Compact | Kind::Shed | Kind::Scrub => &self.upkeep,
             Kind::BuildFilter | Kind::SaveMarkers | Kind::Sweep => &self.long_jobs,
         };
         queue.submit(Job { archive, kind, due, run: Box::new(run) });
