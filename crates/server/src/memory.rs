@@ -21,6 +21,7 @@ use crate::cgroup;
 pub const MEMORY_BYTES_DEFAULT: u64 = 4 << 30;
 /// With less, a leader could never admit the largest batch.
 pub const MEMORY_BYTES_MIN: u64 = 1 << 30;
+const SORTING_BYTES_MAX: u64 = 256 << 20;
 
 /// What a wallet takes on average, with what the allocator loses around it.
 const WALLET_BYTES: u64 = 64;
@@ -60,6 +61,12 @@ impl MemoryBudget {
 
     pub fn archive_bytes(&self) -> u64 {
         self.bytes / 8
+    }
+
+    /// What a store's history may be sorted in, before that needs the disk. It is part of the sixteenth that the
+    /// books leave, of which the least budget has nothing to spare.
+    pub fn sorting_bytes(&self) -> usize {
+        (self.bytes.saturating_sub(MEMORY_BYTES_MIN) / 32).min(SORTING_BYTES_MAX) as usize
     }
 
     pub fn pools(&self) -> Pools {

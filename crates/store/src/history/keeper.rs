@@ -56,6 +56,7 @@ pub struct Keeper {
     next_at: Instant,
     pause: Duration,
     events_max: u64,
+    spare_bytes: usize,
     /// It has stored all events before this time, or is doing so.
     tried_until_ms: Option<u64>,
     error: Option<String>,
@@ -93,7 +94,7 @@ impl Home {
 }
 
 impl Keeper {
-    pub fn new(now: Instant, replica: &Replica<DiskArchive>) -> Self {
+    pub fn new(now: Instant, replica: &Replica<DiskArchive>, spare_bytes: usize) -> Self {
         let (books, shard) = (replica.books(), replica.books().shard());
         if replica.store().is_none() && books.shelf().is_some_and(|it| it.is_growing) {
             tracing::warn!(
@@ -116,6 +117,7 @@ impl Keeper {
             next_at: now,
             pause: PAUSE_MIN,
             events_max: VOLUME_EVENTS_MAX,
+            spare_bytes,
             tried_until_ms: None,
             error: None,
         }
@@ -232,8 +234,17 @@ impl Keeper {
             && let Ok(turn) = TURN.try_acquire()
         {
             self.tried_until_ms = if lack.is_some() { self.tried_until_ms } else { Some(until_ms) };
-            let (books, events_max) = (books.clone(), self.events_max);
-            let task = Writing { _turn: turn, reader, until_ms, now_ms, events_max, logs_all };
+            let (books, events_max, spare_bytes) =
+                (books.clone(), self.events_max, self.spare_bytes);
+            let task = Writing {
+                _turn: turn,
+                reader,
+                until_ms,
+                now_ms,
+                events_max,
+                spare_bytes,
+                logs_all,
+            };
             let write = move || task.run(books, open(&home)?, home, lack);
             self.task = Some(Lane::Bulk.runtime().spawn_blocking(write));
         } else if let Some(home) =
@@ -260,6 +271,7 @@ struct Writing {
     until_ms: u64,
     now_ms: u64,
     events_max: u64,
+    spare_bytes: usize,
     /// Whether to log a step that has no events.
     logs_all: bool,
 }
@@ -271,6 +283,7 @@ impl Writing {
         let job = Job {
             events: archive,
             scratch: archive.events.scratch_folder()?,
+            spare_bytes: self.spare_bytes,
             url: home.target.url,
             bucket: store.within(&home.folder),
             until_ms: *until_ms,

@@ -94,26 +94,34 @@ impl Events for Archive {
 }
 
 /// Looks after the shelves of the shards that one event loop leads.
-#[derive(Default)]
-pub struct Shelves(BTreeMap<Node, Keeper>);
+pub struct Shelves {
+    keepers: BTreeMap<Node, Keeper>,
+    spare_bytes: usize,
+}
 
 impl Shelves {
+    /// Writing a volume may take so many `spare_bytes` of memory beyond the 60 MiB that it needs. One of a server's
+    /// shards does that at a time.
+    pub fn new(spare_bytes: usize) -> Self {
+        Self { keepers: BTreeMap::new(), spare_bytes }
+    }
+
     /// Looks at all of the loop's replicas. It waits for nothing.
     pub fn poll<'a>(
         &mut self,
         now: Instant,
         replicas: impl Iterator<Item = &'a mut Replica<DiskArchive>>,
     ) {
-        let mut earlier = mem::take(&mut self.0);
+        let mut earlier = mem::take(&mut self.keepers);
         for replica in replicas.filter(|it| it.is_leader()) {
             if replica.books().shelf().is_none() && replica.store().is_none() {
                 continue;
             }
             let keeper = earlier.remove(&replica.node());
             let keeper = keeper.filter(|it| it.led.has_leader_of(replica.applied()));
-            let mut keeper = keeper.unwrap_or_else(|| Keeper::new(now, replica));
+            let mut keeper = keeper.unwrap_or_else(|| Keeper::new(now, replica, self.spare_bytes));
             keeper.poll(now, replica);
-            self.0.insert(replica.node(), keeper);
+            self.keepers.insert(replica.node(), keeper);
         }
     }
 }

@@ -24,17 +24,26 @@ pub struct Sorter<'a> {
     run_bytes: usize,
     records: Vec<u8>,
     places: Vec<(Key, Range<u32>)>,
+    /// The first runs stay in memory, and may take this much more of it.
+    kept: Vec<Vec<u8>>,
+    spare_bytes: usize,
     file: Option<ScratchFile>,
+    /// Those in the file.
     runs: Vec<Range<u64>>,
 }
 
 impl<'a> Sorter<'a> {
     /// It holds about `run_bytes` in memory, and the rest in `folder`.
     pub fn new(folder: &'a Path, run_bytes: usize) -> Self {
-        let (places, file, runs) = Default::default();
+        let (places, kept, file, runs) = Default::default();
         // Growing would copy megabytes, and room that is never touched costs nothing.
         let records = Vec::with_capacity(run_bytes.min(RESERVED_BYTES_MAX));
-        Self { folder, run_bytes, records, places, file, runs }
+        Self { folder, run_bytes, records, places, kept, spare_bytes: 0, file, runs }
+    }
+
+    /// Lets it hold so many more bytes in memory, before it needs the disk that the logs are on.
+    pub fn with_spare(self, spare_bytes: usize) -> Self {
+        Self { spare_bytes, ..self }
     }
 
     pub fn push(&mut self, key: Key, record: &[u8]) -> io::Result<()> {
@@ -48,6 +57,9 @@ impl<'a> Sorter<'a> {
     }
 
     fn spill(&mut self) -> io::Result<()> {
+        if self.spare_bytes >= self.run_bytes {
+            return self.keep_run();
+        }
         let new = || tempfile::tempfile_in(self.folder).map(ScratchFile::new);
         let mut file = self.file.take().map_or_else(new, Ok)?;
         let start = file.written();
@@ -57,7 +69,15 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
-    /// Ends the input. If it has a file, it then holds no records in memory.
+    fn keep_run(&mut self) -> io::Result<()> {
+        let mut run = Vec::with_capacity(self.records.len() + size_of_val(&self.places[..]));
+        self.write_run(&mut run)?;
+        self.spare_bytes = self.spare_bytes.saturating_sub(run.len());
+        self.kept.push(run);
+        Ok(())
+    }
+
+    /// Ends the input. If it has a file, it then holds no more than its spare bytes in memory.
     pub fn close(&mut self) -> io::Result<()> {
         if self.file.is_some() {
             self.spill()?;
@@ -95,10 +115,10 @@ impl<'a> Sorter<'a> {
 
     /// Gives all records to `take`, in the order of their keys.
     pub fn finish(mut self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let mut last = Vec::new();
-        self.write_run(&mut last)?;
+        self.keep_run()?;
         (self.records, self.places) = Default::default();
-        let mut runs: Vec<Box<dyn Read>> = vec![Box::new(Cursor::new(last))];
+        let mut runs = Vec::<Box<dyn Read>>::new();
+        self.kept.drain(..).for_each(|run| runs.push(Box::new(Cursor::new(run))));
         for (file, left) in self.file.iter().cycle().zip(self.runs.drain(..)) {
             runs.push(Box::new(Stretch { file, left }));
         }
@@ -148,6 +168,21 @@ impl Read for Stretch<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_needs_no_file_while_its_spare_memory_lasts() {
+        let folder = tempfile::tempdir().unwrap();
+        for (spare_bytes, needs_file) in [(100_000, false), (30_000, true)] {
+            let mut sorter = Sorter::new(folder.path(), 10_000).with_spare(spare_bytes);
+            (0..5_000_u64).rev().for_each(|it| sorter.push((it, 0), &it.to_le_bytes()).unwrap());
+            sorter.close().unwrap();
+            assert_eq!(sorter.file.is_some(), needs_file);
+            assert!((1..=spare_bytes).contains(&sorter.kept.iter().map(Vec::len).sum()));
+            let mut sorted = Vec::new();
+            sorter.finish(|it| Ok(sorted.write_all(it)?)).unwrap();
+            assert_eq!(sorted, Vec::from_iter((0..5_000).flat_map(u64::to_le_bytes)));
+        }
+    }
 
     #[test]
     fn records_come_out_in_order_however_many_runs_they_take() {

@@ -28,6 +28,8 @@ const PUTS_MAX: usize = 3;
 pub struct Job<'a> {
     pub events: &'a dyn Events,
     pub scratch: PathBuf,
+    /// What sorting may hold in memory beside its runs.
+    pub spare_bytes: usize,
     pub url: String,
     /// The shard's folder of history.
     pub bucket: Bucket,
@@ -116,7 +118,9 @@ impl Job<'_> {
     pub fn write_volume(&self, place: &mut Place, last: u64) -> Result<Node> {
         let (after, (shard, map)) = (place.through, place.shard);
         let mut volume = Volume::new(self.new_folder(after));
-        let [mut entries, mut keys] = [(); 2].map(|()| Sorter::new(&self.scratch, RUN_BYTES));
+        let [mut entries, mut keys] = [4, 1].map(|fifths| {
+            Sorter::new(&self.scratch, RUN_BYTES).with_spare(self.spare_bytes / 5 * fifths)
+        });
         let (mut waiting, mut record, mut day) = (Waiting::default(), Vec::new(), None);
         let (mut times, mut topic_keys) = (Bounds::default(), [Bounds::default(); 2]);
         let last = last.min(after + self.events_max);
