@@ -86,6 +86,7 @@ fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &Path) -> Volu
     let job = Job {
         events: archive,
         scratch,
+        spare_bytes: 0,
         url,
         bucket,
         until_ms: now_ms,

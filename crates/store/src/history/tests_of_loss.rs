@@ -113,6 +113,7 @@ impl Shard {
         let job = Job {
             events,
             scratch: self.scratch.path().into(),
+            spare_bytes: 0,
             url: self.store().url.to_string(),
             bucket: store.within("c/history"),
             until_ms: if lack.is_some() { u64::MAX } else { self.at_ms + 1 },
