@@ -29,7 +29,7 @@ type Sink<'a> = &'a (dyn Fn(ShardId, u64, Event) -> Result<()> + Sync);
 pub struct Later {
     /// For a chosen moment: the later steps of the transfers that were in escrow then.
     pub escrow_steps: Vec<Fact>,
-    /// The end of the latest shard's log.
+    /// The end of the latest shard's log, if that is when the disaster came.
     pub end_ms: Option<u64>,
     /// The rows that the restored cluster has paid and has no record of, each after its hold.
     pub unrecorded: Vec<(Transfer, Transfer)>,
@@ -130,7 +130,8 @@ fn read(
         }
     }
     let (escrow_steps, has_ended) = escrow.finish();
-    Ok((Later { escrow_steps, end_ms: Some(ends.newest_ms), unrecorded, versions }, has_ended))
+    let end_ms = Some(ends.newest_ms).filter(|_| !ends.has_stood_still);
+    Ok((Later { escrow_steps, end_ms, unrecorded, versions }, has_ended))
 }
 
 /// What the shards' replays have given.

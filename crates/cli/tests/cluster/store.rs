@@ -546,6 +546,31 @@ async fn a_follower_ships_a_commit_that_it_has_not_heard_of() {
     assert_eq!(store.restore(1, "").await.finals([from, to]).await, [93, 7]);
 }
 
+/// Bug 501. The log ends long before the disaster, so its last seconds are not among those that may be lost.
+#[tokio::test]
+async fn the_last_debit_of_a_cluster_that_has_stood_still_is_not_left_out_as_recent() {
+    let (store, dev) = (Store::new(), Dev::start(2, 3).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    store.attach(&dev).await;
+    join_all(dev.cluster().nodes().filter(|it| it.shard == 1).map(|it| dev.kill(it))).await;
+    dev.kill(Node { shard: 0, seat: 0 }).await;
+    dev.pay(from, dev.wallet(0, 0).await, 1, Tier::Safe).await;
+    let is_salvage = |it: &PathBuf| it.ancestors().nth(2).unwrap().extension().is_some();
+    let salvages = async || store.objects("log").into_iter().filter(is_salvage).count();
+    let (earlier, mend) = (salvages().await, block(&store.path("store")));
+    dev.pay(from, to, 7, Tier::Fast).await;
+    join_all([1, 2].map(|seat| dev.caught_up(Node { shard: 0, seat }))).await;
+    dev.kill(dev.leader(0).await.unwrap()).await;
+    mend();
+    until(salvages, |&it| it > earlier).await;
+    dev.stop().await;
+
+    let (dev, recover) = (store.start(2, "").await, format!("recover {}", store.words()));
+    dev.run(&recover).await.says(3, "--past-gaps");
+    dev.run(&format!("{recover} --past-gaps")).await.says(0, "0 left out");
+    assert_eq!(dev.finals([from, to]).await, [92, 7]);
+}
+
 /// A known issue with no fix (bug 501). Only the two that die have the payment, and they have not shipped it yet.
 #[tokio::test]
 #[should_panic(expected = "the store lacks it")]

@@ -52,10 +52,21 @@ pub struct Moment {
     pub whole_ms: u64,
     /// The latest time that any shard has told of.
     pub newest_ms: u64,
+    /// Whether a follower has outlived that time without a leader. The logs then end because the shards had lost their
+    /// majorities, and the disaster may have come much later.
+    pub has_stood_still: bool,
     places: Vec<Place>,
 }
 
 impl Moment {
+    fn new(at_ms: u64, whole_ms: u64, ends: &[End], places: Vec<Place>) -> Self {
+        let newest_ms = newest_ms(ends);
+        let is_last_word = |it: &End| {
+            it.name.writer.salvage.is_some() && newest_ms - it.header.last_ms <= STALE_MS
+        };
+        Self { at_ms, whole_ms, newest_ms, has_stood_still: ends.iter().any(is_last_word), places }
+    }
+
     /// How many shards there were then.
     pub fn shard_count(&self) -> u16 {
         self.places.len() as u16
@@ -123,7 +134,7 @@ impl Source {
                         let whole_ms = places.iter().map(|it| it.whole_ms).fold(at_ms, u64::min);
                         // Before a doubling, the upper halves have only what the lower ones have.
                         places.truncate(places.iter().map(Place::shard_count).max().unwrap_or(0));
-                        return Ok(Moment { at_ms, whole_ms, newest_ms: newest_ms(&ends), places });
+                        return Ok(Moment::new(at_ms, whole_ms, &ends, places));
                     }
                 }
             }
@@ -140,7 +151,7 @@ impl Source {
                 |it: &&End| !it.header.is_idle && newest_ms - it.header.last_ms <= STALE_MS;
             let whole_ms = ends.iter().filter(is_busy).map(settled_ms).fold(newest_ms, u64::min);
             let places = self.each(|it, shard| Place::at(shard, &ends[it], until_ms)).await?;
-            Ok(Moment { at_ms: newest_ms, whole_ms, newest_ms, places })
+            Ok(Moment::new(newest_ms, whole_ms, &ends, places))
         })
     }
 
