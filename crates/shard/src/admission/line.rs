@@ -28,8 +28,9 @@ use super::{
 };
 use crate::budgets::Permit;
 
-/// A review visits the whole line, so the pause after it grows with the line's length.
-const PAUSE_EACH: Duration = Duration::from_micros(20);
+/// A review visits the whole line, so the pause after it grows with the line's length. It must stay
+/// well below the time between two payments of a hot payer, or each pause lengthens the next.
+const PAUSE_EACH: Duration = Duration::from_micros(4);
 const PAUSE_MAX: Duration = Duration::from_millis(20);
 
 pub(super) struct Line {

@@ -420,6 +420,21 @@ fn overdrafts_leave_room_for_other_wallets_for_other_callers_and_for_funded_paym
     });
 }
 
+/// So many wait if a payer that has run dry sends 70,000 payments a second.
+#[test]
+fn a_line_of_five_hundred_is_reviewed_again_within_a_roll_call() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        assert_eq!(flood(leader, cx, 1, [2; 500]), 500);
+        review_waiting(leader, cx);
+        let funding = Transfer::new("2:funding".parse().unwrap(), Kind::Issue, Amount(500));
+        submit(leader, cx, caller(0), funding, Tier::Safe, false, Vec::new()).unwrap();
+        cx.now += Duration::from_millis(3);
+        review_waiting(leader, cx);
+        let ops = leader.commons.proposer.queued().iter();
+        assert_eq!(ops.filter(|op| matches!(op, Op::Post(..))).count(), 1 + 500);
+    });
+}
+
 #[test]
 fn a_long_line_is_reviewed_in_steps_and_keeps_its_order_between_them() {
     let payment = |id: &str, to: &str, amount| {
