@@ -131,6 +131,8 @@ in the repository.
 | [client-streams](client-streams.md) | A client has one task and one connection to each server, and finds out each machine's layout by dialling |
 | [five-gateways](five-gateways.md) | Who was late when the wallet mix went over HTTPS, and what limits it now |
 | [as-users-run-it](as-users-run-it.md) | Where the time goes at full size over HTTP, with a store and in bursts, and what stands in the way |
+| [load-generator-over-http](load-generator-over-http.md) | Why `bench` frames its requests itself, and why it does not batch more |
+| [steady-cost](steady-cost.md) | A profile-guided build takes a sixth to a quarter off the loops, and what LTO, huge pages and purging gain |
 | [gateway-speed](gateway-speed.md) | A runtime for each thread, gathered writes and batches without a future for each row, and what each gained |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [idempotency-key](idempotency-key.md) | No money moves without exactly one key, and nothing makes a key up for the caller |
@@ -684,7 +686,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
-| [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (open) |
+| [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (partly fixed) |
 | [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
 | [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |
 | [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |
@@ -728,7 +730,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [547](bugs/bug-547-webhook-after-a-restore.md) | After a restore, a webhook delivered all history under new IDs |
 | [548](bugs/bug-548-reports-about-a-store-mislead.md) | Reports about a store mislead (open) |
 | [549](bugs/bug-549-earlier-store-is-not-read.md) | History that a store has is not served (open) |
-| [550](bugs/bug-550-two-histories-after-an-outage.md) | `restore` sees two histories after an outage of the store (open) |
+| [550](bugs/bug-550-two-histories-after-an-outage.md) | `restore` sees two histories after an outage of the store |
 | [551](bugs/bug-551-recover-under-a-newer-retention.md) | `recover` timed out if the retention was newer than the backup |
 | [552](bugs/bug-552-recovery-holds-everything-in-memory.md) | `recover` and `init --restore` held everything in memory |
 | [553](bugs/bug-553-moves-fill-healthy-machines.md) | Moves and repairs filled healthy machines' disks and memory |
@@ -767,7 +769,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [586](bugs/bug-586-scratch-folder-removed-a-backup.md) | A command removed a user's folder that had the name of its scratch folder |
 | [587](bugs/bug-587-verify-read-the-originals-base.md) | `backup --verify` passed an incomplete copy in silence |
 | [588](bugs/bug-588-recovery-resets-a-version.md) | A recovery forgets a freeze or a bound that changed nothing |
-| [589](bugs/bug-589-old-bytes-in-the-active-segment.md) | `rsync --checksum --inplace` puts an old log back unnoticed (open) |
+| [589](bugs/bug-589-old-bytes-in-the-active-segment.md) | `rsync --checksum --inplace` puts an old log back unnoticed |
 | [590](bugs/bug-590-forgotten-owner-paid-again.md) | A forgotten `--owner` paid a payroll twice |
 | [591](bugs/bug-591-another-firms-row-called-paid.md) | At version 19, another firm's row was called paid |
 | [592](bugs/bug-592-repeat-from-another-payer-missed.md) | A repeat from another payer was missed |
@@ -793,4 +795,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [614](bugs/bug-614-lost-holds-key-goes-to-another-owner.md) | After a last run, a lost hold's key goes to another owner's payroll |
 | [615](bugs/bug-615-recovered-retry-counted-for-two-rows.md) | A recovered retry counted for two rows |
 | [616](bugs/bug-616-mistyped-owner-and-other-keys.md) | A mistyped owner pays rows again that were paid under other keys |
-| [617](bugs/bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | The last run keeps a reused key's lost payment, and refuses the acknowledged one (open) |
+| [617](bugs/bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | The last run keeps a reused key's lost payment, and refuses the acknowledged one |
+| [625](bugs/bug-625-sibling-taken-for-an-ancestor.md) | A webhook took a cluster that was given up for an ancestor |

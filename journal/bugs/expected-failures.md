@@ -5,12 +5,8 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | known issue | kind | tests |
 |---|---|---|
 | [A new owner after a reboot](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 481](bug-481-new-owner-after-a-reboot.md) | `a_new_owner_is_not_taken_for_a_copy`, `nor_are_new_times` |
-| [An old log that rsync has put back](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 589](bug-589-old-bytes-in-the-active-segment.md) | `old_bytes_in_the_active_segment_alone_show` |
-| [A version that a recovery does not bring back](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 588](bug-588-recovery-resets-a-version.md) | `a_freeze_that_was_outdated_stays_so_after_a_restore_and_a_recovery` |
 | [A payroll of an earlier release](../../docs/known-issues.md#a-payroll-of-an-earlier-release) | no fix, bugs [527](bug-527-repeat-forgotten-with-the-horizon.md), [530](bug-530-namesakes-shared-keys.md) and [353](bug-353-payroll-paid-again.md) | `a_row_of_version_19_is_found_after_the_horizon_has_jumped`, `a_row_that_version_19_has_recorded_for_two_owners_is_paid_for_each`, `a_former_payer_is_found_however_busy_the_payee_has_been` |
-| [A webhook that has missed a restore](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 547](bug-547-webhook-after-a-restore.md) | `test_a_webhook_that_has_missed_a_restore_skips_what_it_had_delivered` |
 | [A payroll of an earlier release](../../docs/known-issues.md#a-payroll-of-an-earlier-release) | no fix, bugs [593](bug-593-delayed-amendment-undid-a-later-one.md) and [600](bug-600-rows-recovered-without-their-hold.md) | `test_an_amendment_that_was_held_up_undoes_no_later_one_at_version_19[old servers and a short delay]`, which may pass on a crowded machine, and `test_an_unnamed_row_of_the_last_release_is_noticed_under_another_name` |
-| [The last run keeps a reused key's lost payment](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 617](bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | `test_a_reused_key_keeps_the_payers_payment_although_that_has_no_end` |
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_most_others_are_away` |
@@ -29,6 +25,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Committed payments are missing](../../docs/known-issues.md#committed-payments-are-missing) | no fix | `the_trap_succeeds_against_a_perfect_rollback_that_nobody_present_can_see` |
 | [Two shards have stopped exchanging money](../../docs/known-issues.md#two-shards-have-stopped-exchanging-money) | no fix | `a_channel_that_has_halted_can_be_repaired` |
 | [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals`, `nor_do_the_stale_marks_of_a_majority` |
+| [A shard had lost its majority before a disaster](../../docs/known-issues.md#a-shard-had-lost-its-majority-before-a-disaster) | no fix, [bug 501](bug-501-last-commits-without-a-majority.md) | `a_commit_that_only_the_dead_have_reaches_the_store` |
 | [A restored cluster pays a key again](../../docs/known-issues.md#a-restored-cluster-pays-a-key-again) | no fix, [bug 164](bug-164-joined-backup-was-restored.md) | `even_if_they_differ_only_in_their_keys` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `so_does_one_from_before_version_18` |
