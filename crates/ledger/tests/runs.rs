@@ -1,8 +1,9 @@
 //! Runs are only events, which the index finds.
 
 use tollgate_ledger::{
-    Amount, Archive, Books, Capture, Kind, MemoryArchive, Op, PAGES, RunId, RunRecord, RunRow,
-    RunSlot, Stage, Transfer, VERSION_18, VERSION_19, VERSION_20, Version, WalletId,
+    Amount, Archive, Books, Capture, Kind, MemoryArchive, Op, PAGES, Repeat, RunId, RunRecord,
+    RunRow, RunSlot, Stage, Transfer, VERSION_18, VERSION_19, VERSION_20, Version, WalletId,
+    WalletRange,
 };
 
 const HOUR: u64 = 3_600_000;
@@ -30,9 +31,21 @@ impl Shard {
         self.apply(self.writing(run, record), self.0.clock_ms());
     }
 
+    fn write_from(&mut self, run: &RunId, payers: &[u64]) {
+        let rows = payers.iter().copied().map(row_of).collect();
+        self.write(run, &RunRecord::Page { draft: payers[0], number: 0, rows });
+    }
+
+    /// What a token that reads a range of wallets is told of a row from this `payer`.
+    fn repeats_from(&self, run: &RunId, payer: u64, range: (u64, u64)) -> Option<Repeat> {
+        let [first, last] = [range.0, range.1].map(|it| WalletId::new(it).unwrap());
+        let readable = [WalletRange { first, last }];
+        self.0.other_run_with((run, &row_of(payer).payment), Some(&readable), &self.1, &mut 0)
+    }
+
     fn repeats(&self, run: &RunId, amount: u64) -> Option<String> {
         self.0
-            .other_run_with(run, &row(amount).payment, |_| true, &self.1)
+            .other_run_with((run, &row(amount).payment), None, &self.1, &mut 0)
             .map(|it| it.run.to_string())
     }
 }
@@ -49,6 +62,12 @@ fn row(amount: u64) -> RunRow {
     let payment =
         Transfer::new("1:b".parse().unwrap(), Kind::Payment("2".parse().unwrap()), Amount(amount));
     RunRow { payment, first_key: "a".parse().unwrap(), attempt: 2, is_withdrawn: false }
+}
+
+fn row_of(payer: u64) -> RunRow {
+    let mut row = row(5);
+    row.payment.id.wallet = WalletId::new(payer).unwrap();
+    row
 }
 
 fn page(amount: u64) -> RunRecord {
@@ -180,21 +199,60 @@ fn a_row_is_found_however_many_payers_have_had_its_like() {
 fn each_payers_row_is_found_by_a_token_that_reads_only_that_payer() {
     let mut shard = Shard::at(VERSION_20);
     shard.apply(Op::Forget(1), NOW);
-    let row_of = |payer: u64| {
-        let mut row = row(5);
-        row.payment.id.wallet = payer.to_string().parse().unwrap();
-        row
-    };
     for payer in 11..30 {
         let page = RunRecord::Page { draft: 7, number: 0, rows: vec![row_of(payer), row(payer)] };
         shard.write(&dated(NOW + payer), &page);
         assert_eq!(shard.0.run_record(&dated(NOW + payer), page.slot(), &shard.1), Some(page));
     }
     for payer in 11..30 {
-        let (payment, is_own) = (row_of(payer).payment, |it: WalletId| it.get() == payer);
-        let found = shard.0.other_run_with(&dated(NOW), &payment, is_own, &shard.1);
+        let found = shard.repeats_from(&dated(NOW), payer, (payer, payer));
         assert_eq!(found.unwrap().run, dated(NOW + payer).name);
     }
+}
+
+/// Without a retention, and under one in each version.
+fn each_filing() -> [Shard; 3] {
+    let mut shards = [VERSION_20, VERSION_19, VERSION_20].map(Shard::at);
+    shards[1..].iter_mut().for_each(|it| it.apply(Op::Forget(NOW - HOUR), NOW));
+    shards
+}
+
+#[test]
+fn a_row_is_found_under_each_payer_that_its_run_has_had() {
+    for mut shard in each_filing() {
+        let (jan, feb) = (dated(NOW), dated(NOW + 1));
+        shard.write_from(&jan, &[11, 12, 13]);
+        shard.write_from(&jan, &[14]);
+        for payer in 11..=14 {
+            assert_eq!(shard.repeats_from(&feb, payer, (payer, payer)).unwrap().run, jan.name);
+        }
+        assert_eq!(shard.repeats_from(&feb, 15, (14, 15)).unwrap().run, jan.name);
+        assert_eq!(shard.repeats_from(&feb, 15, (15, 16)), None);
+        shard.write_from(&feb, &[20]);
+        assert_eq!(shard.repeats(&jan, 5), Some(feb.name.to_string()));
+    }
+}
+
+#[test]
+fn a_row_from_a_hidden_payer_does_not_put_its_run_ahead_of_a_rival() {
+    for mut shard in each_filing() {
+        let (jan, feb) = (dated(NOW), dated(NOW + 1));
+        shard.write_from(&jan, &[11]);
+        shard.write_from(&feb, &[12]);
+        shard.write_from(&jan, &[12]);
+        assert!(!shard.repeats_from(&feb, 12, (12, 12)).unwrap().was_first);
+        assert!(shard.repeats_from(&jan, 12, (11, 12)).unwrap().was_first);
+    }
+}
+
+/// The part of bug 621 that is open.
+#[test]
+#[should_panic(expected = "the hidden row stands in the way")]
+fn a_row_is_found_under_any_of_a_tokens_many_wallets() {
+    let mut shard = Shard::at(VERSION_20);
+    shard.write_from(&run(None, "jan"), &[1_000, 100]);
+    let found = shard.repeats_from(&run(None, "feb"), 1, (1, 100));
+    assert!(found.is_some(), "the hidden row stands in the way");
 }
 
 /// The part of bug 527 that has no fix, since a replica of version 19 would drop a lasting ID.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use tollgate_ledger::{
     Books, Key, Op, RUN_PAGE_ROWS, RunFact, RunId, RunRecord, RunRow, RunSlot, TokenHash,
-    TokenLimits, TransferId, WalletId,
+    TokenLimits, TransferId,
 };
 use tollgate_wire::{Refusal, Reply, RunAction, RunRequest};
 
@@ -43,7 +43,10 @@ impl Runs {
         *cost += LOOKUP_COST * (1 + request.rows().len());
         let RunRequest { run, action } = request;
         let is_recovery = matches!(action, RunAction::Recover(_));
-        let is_readable = |payer| may_read(cx.books, permit.caller, payer);
+        // A request names only the owner, so the payers behind its answer are checked here.
+        let readable =
+            limits_of(cx.books, permit.caller).and_then(|(_, it)| it.read_wallets.as_deref());
+        let is_readable = |payer| readable.is_none_or(|it| it.iter().any(|it| it.contains(payer)));
         let record = match action {
             RunAction::ReadOwnLimits => {
                 let own =
@@ -67,10 +70,13 @@ impl Runs {
             RunAction::FindRepeats(rows) => {
                 // With a retention, each row is looked for under dozens of dates.
                 *cost += 8 * LOOKUP_COST * rows.len() * usize::from(cx.books.horizon().at_ms() > 0);
+                let mut tried = 0;
                 let other = |row: &RunRow| {
-                    cx.books.other_run_with(&run, &row.payment, is_readable, cx.archive)
+                    cx.books.other_run_with((&run, &row.payment), readable, cx.archive, &mut tried)
                 };
-                return Ok(Some(Reply::Repeats(rows.iter().map(other).collect())));
+                let repeats = rows.iter().map(other).collect();
+                *cost += LOOKUP_COST * tried;
+                return Ok(Some(Reply::Repeats(repeats)));
             }
             RunAction::Write(record) | RunAction::Recover(record) => record,
         };
@@ -148,10 +154,4 @@ fn read(cx: &Context, run: &RunId, slot: RunSlot) -> Result<Option<RunRecord>, R
 
 fn limits_of(books: &Books, caller: Caller) -> Option<(&TokenHash, &TokenLimits)> {
     books.token_limits().get_key_value(&books.grant_of(caller.token)?.token)
-}
-
-/// A request names only the owner, so the payers behind its answer are checked with this.
-fn may_read(books: &Books, caller: Caller, payer: WalletId) -> bool {
-    let ranges = limits_of(books, caller).and_then(|(_, it)| it.read_wallets.as_ref());
-    ranges.is_none_or(|ranges| ranges.iter().any(|it| it.contains(payer)))
 }

@@ -1,7 +1,8 @@
 //! Finds another of the owner's runs that has had a row with the same payee, amount and reference.
 //!
 //! The index has four places for such a row. Two are for any payer, which is enough to tell any run whether
-//! another has had it. Two more are for each payer, for a token that may not read the first two.
+//! another has had it. Two more are for each payer, for a token that may not read the first two. A run takes at most
+//! one place for any payer, and is filed under each further payer that it has the row from.
 //!
 //! With a retention the index takes only dated IDs, and drops them by their dates. But a reader cannot know
 //! the date of another run. So rows are filed under [`LASTING`] IDs, which stay for as long as their events do.
@@ -12,7 +13,7 @@
 use foldhash::HashMap;
 
 use super::{Repeat, RunEntry, RunId, read_facts};
-use crate::{Archive, Books, Key, Mark, Transfer, TransferId, VERSION_20, WalletId};
+use crate::{Archive, Books, Key, Mark, Transfer, TransferId, VERSION_20, WalletId, WalletRange};
 
 /// The date in the ID that a row is filed under, if that is a UUIDv7.
 type Filing = Option<u64>;
@@ -25,6 +26,9 @@ const LASTING: Filing = Some(0);
 const TAGS: [&str; 4] = ["", "/", "2", "3"];
 /// The shortest [step](Books::likeness_step_ms).
 const STEP_MS_MIN: u64 = 1 << 10;
+
+/// Under how many of a token's wallets a row is looked for, if its like from a hidden payer may stand in the way.
+const PAYERS_TRIED: usize = 64;
 
 /// A row in the index.
 struct Filed {
@@ -42,43 +46,74 @@ pub(crate) fn is_lasting(mark: Mark, id: &TransferId) -> bool {
 }
 
 impl RunId {
-    /// The places for a payment like this: those for any payer, and then two for its own.
-    fn places(&self, payment: &Transfer, filing: Filing) -> impl Iterator<Item = TransferId> {
+    /// The places for a payment like this: the two for one `payer`, or else those for any.
+    fn places(
+        &self,
+        payment: &Transfer,
+        payer: Option<WalletId>,
+        filing: Filing,
+    ) -> impl Iterator<Item = TransferId> {
         let like = (payment.payee(), payment.amount, payment.reference().map(|it| it.as_str()));
-        let tags = TAGS.into_iter().take(2);
-        let of_any = TAGS
-            .into_iter()
-            .take(if filing == LASTING { TAGS.len() } else { 2 })
-            .map(move |tag| self.hashed(filing, &(tag, like)));
-        of_any.chain(tags.map(move |tag| self.hashed(filing, &(tag, like, payment.id.wallet))))
+        let count = if filing == LASTING && payer.is_none() { TAGS.len() } else { 2 };
+        TAGS.into_iter().take(count).map(move |tag| match payer {
+            Some(payer) => self.hashed(filing, &(tag, like, payer)),
+            None => self.hashed(filing, &(tag, like)),
+        })
     }
 }
 
 impl Books {
-    /// Another of the owner's runs that has had a row with this payee, amount and reference, from a payer
-    /// that `is_readable`. To name any other would confirm a guess at its rows.
+    /// Another of the owner's runs that has had a row with this payee, amount and reference, from one of the
+    /// `readable` payers if those are limited. To name any other would confirm a guess at its rows.
+    ///
+    /// It adds the further payers that it has looked under to `payers_tried`.
     pub fn other_run_with(
         &self,
-        run: &RunId,
-        payment: &Transfer,
-        is_readable: impl Fn(WalletId) -> bool,
+        (run, payment): (&RunId, &Transfer),
+        readable: Option<&[WalletRange]>,
         archive: &dyn Archive,
+        payers_tried: &mut usize,
     ) -> Option<Repeat> {
+        let payer = payment.id.wallet;
+        let is_other = |it: &Filed| it.run != run.name;
+        let is_readable =
+            |row: &Filed| readable.is_none_or(|it| it.iter().any(|it| it.contains(row.payer)));
         let other = |filing| {
-            let places = run.places(payment, filing).map(|id| self.row_at(run, &id, archive));
-            // Places are filled in order, but lasting ones are forgotten one by one.
-            let rows = places.take_while(|it| it.is_some() || filing == LASTING).flatten();
-            let (own, others): (Vec<_>, Vec<_>) = rows.partition(|it| it.run == run.name);
-            let others = others.into_iter().filter(|it| is_readable(it.payer));
+            let read = |payer| {
+                let places = run.places(payment, payer, filing);
+                // Places are filled in order, but lasting ones are forgotten one by one.
+                let rows = places.map(|id| self.row_at(run, &id, archive));
+                rows.take_while(move |it| it.is_some() || filing == LASTING).flatten()
+            };
+            let mut rows = Vec::from_iter(read(None));
+            if rows.is_empty() && filing != LASTING {
+                return None;
+            }
+            rows.extend(read(Some(payer)));
+            let mut others = rows.iter().filter(|it| is_other(it)).peekable();
+            if others.peek().is_some() && !others.any(is_readable) {
+                let ranges = readable.into_iter().flatten();
+                let wallets = ranges.flat_map(|it| it.first.get()..=it.last.get());
+                for wallet in wallets.filter_map(WalletId::new).take(PAYERS_TRIED) {
+                    *payers_tried += 1;
+                    rows.extend(read(Some(wallet)));
+                }
+            }
+            let others = rows.iter().filter(|it| is_other(it) && is_readable(it));
             let first = others.min_by_key(|it| it.event)?;
-            Some(Repeat { was_first: own.iter().all(|it| first.event < it.event), run: first.run })
+            // The other run need not have seen a row that this one has had from a third payer.
+            let mut own =
+                rows.iter().filter(|it| !is_other(it) && [payer, first.payer].contains(&it.payer));
+            let was_first = own.all(|it| first.event < it.event);
+            Some(Repeat { was_first, run: first.run.clone() })
         };
         let lasting = (self.horizon().at_ms() > 0).then_some(LASTING);
         let filings = self.likeness_dates().map(Some).chain([UNDATED]).chain(lasting);
         filings.filter_map(other).min_by_key(|it| !it.was_first)
     }
 
-    /// Claims the IDs that a new row is to be found by. It gets none if the index has its like from this run, or no place.
+    /// Claims the IDs that a new row is to be found by. It gets none if the index has its like from this run and this
+    /// payer, or no place.
     pub(super) fn file_row(
         &self,
         run: &RunId,
@@ -87,25 +122,29 @@ impl Books {
         claimed: &mut HashMap<TransferId, Key>,
     ) -> Vec<TransferId> {
         let Some(filing) = self.filing() else { return Vec::new() };
-        let mut places = Vec::new();
-        for id in run.places(payment, filing) {
-            let claimant = claimed.get(&id);
-            let row = claimant.is_none().then(|| self.row_at(run, &id, archive)).flatten();
-            let is_free = claimant.is_none() && row.is_none();
-            let is_own = claimant.or(row.as_ref().map(|it| &it.run)) == Some(&run.name);
-            if is_own {
-                return Vec::new();
-            }
-            places.push(Place { id, is_free, event: row.map(|it| it.event) });
-            if is_free && filing != LASTING {
-                break;
+        let payer = payment.id.wallet;
+        let [mut of_any, mut of_payer] = [Vec::new(), Vec::new()];
+        for (only, places) in [(None, &mut of_any), (Some(payer), &mut of_payer)] {
+            for id in run.places(payment, only, filing) {
+                let claimant = claimed.get(&id);
+                let row = claimant.is_none().then(|| self.row_at(run, &id, archive)).flatten();
+                let is_free = claimant.is_none() && row.is_none();
+                if claimant.or(row.as_ref().map(|it| &it.run)) == Some(&run.name) {
+                    // A claim does not tell its payer, and to file a row twice does no harm.
+                    if only.or(row.map(|it| it.payer)) == Some(payer) {
+                        return Vec::new();
+                    }
+                    places.clear();
+                    break;
+                } else if is_free && filing != LASTING {
+                    claimed.insert(id.clone(), run.name.clone());
+                    return vec![id];
+                }
+                places.push(Place { id, is_free, event: row.map(|it| it.event) });
             }
         }
-        let chosen = match filing {
-            LASTING => lasting_places(&places),
-            _ => Vec::from_iter(places.last().filter(|it| it.is_free)),
-        };
-        let ids = Vec::from_iter(chosen.into_iter().map(|it| it.id.clone()));
+        let chosen = (filing == LASTING).then(|| lasting_places(&of_any, &of_payer));
+        let ids = Vec::from_iter(chosen.into_iter().flatten().map(|it| it.id.clone()));
         claimed.extend(ids.iter().map(|id| (id.clone(), run.name.clone())));
         ids
     }
@@ -159,13 +198,14 @@ struct Place {
     event: Option<u64>,
 }
 
-/// One of the first two places if that is free. Otherwise the older of each later pair.
-fn lasting_places(places: &[Place]) -> Vec<&Place> {
-    let (first, later) = places.split_at(2);
+/// One of the first two places `of_any` payer if that is free. Otherwise the older of each later pair.
+fn lasting_places<'a>(of_any: &'a [Place], of_payer: &'a [Place]) -> Vec<&'a Place> {
+    let (first, later) = of_any.split_at(of_any.len().min(2));
     if let Some(free) = first.iter().find(|it| it.is_free) {
         return vec![free];
     }
-    let unclaimed =
-        later.chunks(2).map(|it| it.iter().filter(|it| it.is_free || it.event.is_some()));
+    let unclaimed = [later, of_payer]
+        .into_iter()
+        .map(|it| it.iter().filter(|it| it.is_free || it.event.is_some()));
     unclaimed.filter_map(|pair| pair.min_by_key(|it| it.event)).collect()
 }
