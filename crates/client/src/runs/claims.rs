@@ -6,17 +6,20 @@
 //! So no two runs share a key, and each finds all the others.
 //!
 //! A disaster can take a claim and leave its run's payments. The recovery then signs the list for that run. Its stem may
-//! go to another, which does no harm, since each payment [says whose it is](super::origin).
+//! go to another, which does no harm, since each payment [says whose it is](super::origin). A run also signs the list
+//! of a payer whose rows were paid without a hold there.
 
 use std::collections::{BTreeSet, HashSet};
 
-use tollgate_ledger::{Fit, Key, Reason, Recovered, RunId, Step, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Fit, Key, Reason, Recovered, RunId, Step, Transfer, TransferId, VERSION_20, WalletId,
+};
 use tollgate_wire::{Reply, Request};
 
 use super::{
     holds::{Holds, Series},
     keys,
-    origin::{is_recovered, recovered_label, run_of},
+    origin::{is_recovered, recovered_label, run_of, tells_of_paid_rows},
     requests::{ROWS_AT_ONCE, Requests, invalid, unless_hidden},
 };
 use crate::{Client, Error};
@@ -57,7 +60,7 @@ async fn read_list(
     let read = |nth| async move {
         let id = TransferId { wallet, key: keys::of_namesake(name, nth) };
         let Some(found) = unless_hidden(requests.look_up(&id).await)? else { return Ok(None) };
-        let has_paid = is_recovered(&found.transfer);
+        let has_paid = tells_of_paid_rows(&found.transfer);
         Ok(Some((nth, run_of(&found.transfer).map(|run| Claimant { run, has_paid }))))
     };
     let mut list = Vec::new();
@@ -128,7 +131,7 @@ impl Client {
         for owner in owners.into_iter().filter(|it| !found.contains(it)) {
             let run = RunId { owner, name: name.clone() };
             let label = recovered_label(&run);
-            Holds::new(payer, run, label).sign_as_recovered(requests).await?;
+            Holds::new(payer, run, label).sign_as_paid(requests, VERSION_20).await?;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use super::{
     Amend, Report, RowReport, RowState, Run, Stop,
     earlier::KeyedRows,
     holds::{Holds, Secured, await_rest},
-    origin::new_label,
+    origin::{new_label, settled_label},
     plan::{Line, Paid, Plan, Surveyor},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests},
@@ -293,11 +293,26 @@ impl<'a> Driver<'a> {
             self.amends = None;
             return Ok(None);
         }
+        self.sign_for_paid_rows().await?;
         let open = self.plan.to_cancel(&self.recorded);
         let failed = requests.each(("cancelling", ROWS_AT_ONCE), open, |it| cancel(requests, it));
         let is_recorded = !failed.await?.contains(&false) && self.recorded.commit(draft).await?;
         self.amends.take_if(|_| is_recorded);
         Ok((!is_recorded).then_some(Round::Overtaken))
+    }
+
+    /// Lets namesakes find the run in each payer whose rows are paid, although no hold of the run has paid from there.
+    async fn sign_for_paid_rows(&self) -> Result<(), Error> {
+        let (requests, id) = (self.requests, &self.run.id);
+        let rows = self.run.rows.iter().zip(&self.plan.lines);
+        let paid =
+            rows.filter(|(_, line)| line.state.is_debited()).map(|(row, _)| &self.holds[&row.from]);
+        let unseen = paid.filter(|it| !it.has_paid() && it.barred.is_none());
+        let versions = requests.versions(unseen.map(|it| it.payer)).await?;
+        let sign = |(payer, version)| async move {
+            Holds::new(payer, id.clone(), settled_label(id)).sign_as_paid(requests, version).await
+        };
+        requests.each(("holding", ROWS_AT_ONCE), versions, sign).await.map(drop)
     }
 
     /// Of two runs that hold their money and store the same row together, at least one sees the other now.

@@ -243,8 +243,12 @@ impl Holds {
     }
 
     /// Puts the run on its name's list as one that has paid. Its label must say so.
-    pub async fn sign_as_recovered(&self, requests: Requests<'_>) -> Result<(), Error> {
-        let hold = |key| self.token_hold(key, VERSION_20);
+    pub async fn sign_as_paid(
+        &self,
+        requests: Requests<'_>,
+        version: Version,
+    ) -> Result<(), Error> {
+        let hold = |key| self.token_hold(key, version);
         claims::sign(requests, (self.payer, &self.run), true, hold).await
     }
 

@@ -3,7 +3,7 @@
 //! A *namesake* has the same name and another owner, and has begun in one of the same payers. Two owners are two
 //! firms, unless the other has had one of these very rows. If only one of the two has an owner, they may be one firm.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use tollgate_ledger::{Key, RunId, WalletId};
 use tollgate_wire::Refusal;
@@ -12,7 +12,7 @@ use super::{
     RowState, Run, Stop, claims,
     holds::Holds,
     keys,
-    plan::Plan,
+    plan::{Line, Plan},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests},
 };
@@ -27,33 +27,38 @@ impl Plan {
         holds: &BTreeMap<WalletId, Holds>,
     ) -> Result<Option<Stop>, Error> {
         // Once a run has paid from a wallet, its namesakes there compare their rows with those that it has recorded.
-        let mut by_payer = BTreeMap::<_, Vec<_>>::new();
-        for (place, line) in self.lines.iter().enumerate() {
-            if line.is_due() && (line.is_new || !holds[&line.payer()].has_paid()) {
-                by_payer.entry(line.payer()).or_default().push(place);
-            }
+        let is_open = |it: &Line| it.is_due() && (it.is_new || !holds[&it.payer()].has_paid());
+        let open = &Vec::from_iter((0..self.lines.len()).filter(|&it| is_open(&self.lines[it])));
+        if open.is_empty() {
+            return Ok(None);
         }
+        let payers = BTreeSet::from_iter(run.rows.iter().map(|it| it.from));
         let find = |payer| async move {
             let mut seen = HashSet::from([run.id.owner]);
             let begun = claims::begun(requests, (payer, &run.id.name)).await?;
             let others = begun.into_iter().filter(|it| seen.insert(it.run.owner));
             Ok(Vec::from_iter(others.map(|it| (payer, it.run))))
         };
-        let found = requests.each(("finding holds", ROWS_AT_ONCE), by_payer.keys().copied(), find);
+        let found = requests.each(("finding holds", ROWS_AT_ONCE), payers, find);
         let namesakes = Vec::from_iter(found.await?.into_iter().flatten());
 
-        let (this, by_payer) = (&*self, &by_payer);
+        let (this, mut seen) = (&*self, HashSet::new());
         let compare = |(payer, other): (WalletId, RunId)| async move {
-            let repeats = this.repeats_in(requests, &other, &by_payer[&payer]).await?;
+            let repeats = this.repeats_in(requests, &other, open).await?;
             Ok((Stop::Namesake(payer, other), repeats))
         };
-        let at_once = ROWS_AT_ONCE.div_ceil(by_payer.values().map(Vec::len).max().unwrap_or(1));
-        let mut found = requests.each(("comparing", at_once), namesakes.clone(), compare).await?;
+        let others = namesakes.iter().filter(|(_, it)| seen.insert(it.owner)).cloned();
+        let at_once = ROWS_AT_ONCE.div_ceil(open.len());
+        let mut found = requests.each(("comparing", at_once), others, compare).await?;
         // Under a retention, the index can lose a row of version 19 before its run ends.
         if run.id.name.date_ms() > 0 {
+            let mut by_payer = BTreeMap::<_, Vec<_>>::new();
+            open.iter()
+                .for_each(|&it| by_payer.entry(self.lines[it].payer()).or_default().push(it));
             for of_payer in namesakes.chunk_by(|a, b| a.0 == b.0) {
                 let (payer, first) = of_payer[0].clone();
-                let places = self.paid_under_name(requests, run, &by_payer[&payer]).await?;
+                let Some(places) = by_payer.get(&payer) else { continue };
+                let places = self.paid_under_name(requests, run, places).await?;
                 let repeats = places.into_iter().map(|it| (it, run.id.name.clone())).collect();
                 found.push((Stop::Namesake(payer, first), Some(repeats)));
             }
@@ -72,7 +77,7 @@ impl Plan {
     }
 
     /// Those `places` whose like a run of the `other`'s owner has had, each with that run's name. It gives none if
-    /// this token is not told, as by a server of an earlier release.
+    /// this token is not told, as about the cluster's own runs, or by a server of an earlier release.
     async fn repeats_in(
         &self,
         requests: Requests<'_>,
@@ -83,10 +88,7 @@ impl Plan {
         let asker = RunId { owner: other.owner, name: keys::of_namesake(&other.name, 0) };
         let rows = Vec::from_iter(places.iter().map(|&it| self.lines[it].row.clone()));
         let found = match Recorded::new(requests, &asker).find_repeats(&rows).await {
-            Err(it) if matches!(it.refusal(), Some(Refusal::OutOfRange(_))) => {
-                // A run without an owner is dealt with whatever its rows are.
-                return Ok(other.owner.is_none().then(Vec::new));
-            }
+            Err(it) if matches!(it.refusal(), Some(Refusal::OutOfRange(_))) => return Ok(None),
             found => found?,
         };
         Ok(Some(places.iter().zip(found).filter_map(|(&at, it)| Some((at, it?.run))).collect()))

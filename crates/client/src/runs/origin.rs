@@ -14,6 +14,8 @@ const LABEL: &str = "payroll run ";
 const CLAIMING: &str = "+";
 /// Stands in a label in place of a call, if a recovery has found payments of the run without their hold.
 const RECOVERED: &str = "recovered";
+/// Stands there if a run has paid rows for a payer without a hold in it.
+const SETTLED: &str = "settled";
 
 /// Whose row a payment is.
 #[derive(Clone, Debug)]
@@ -59,6 +61,16 @@ pub fn new_label(run: &RunId) -> Reference {
 /// The reference of a claim that a recovery makes for a run which has paid.
 pub fn recovered_label(run: &RunId) -> Reference {
     label(run, RECOVERED)
+}
+
+/// The reference of the claim of a run whose rows for a payer were paid by another payer, or by some program.
+pub fn settled_label(run: &RunId) -> Reference {
+    label(run, SETTLED)
+}
+
+/// Whether a claim says that its run has paid rows, although no hold shows that.
+pub fn tells_of_paid_rows(hold: &Transfer) -> bool {
+    is_recovered(hold) || has_ending(hold, &format!("#{SETTLED}{CLAIMING}"))
 }
 
 pub fn is_recovered(hold: &Transfer) -> bool {

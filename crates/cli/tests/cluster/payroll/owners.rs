@@ -46,6 +46,21 @@ impl Bureau {
         self.0.client.pay_run(&run).await.unwrap().is_paid()
     }
 
+    /// The flag for a token that is tied to these wallets.
+    async fn tied(&self, wallets: &str) -> String {
+        let line = format!("token create firm --scopes read,transfer --wallets {wallets} --json");
+        format!("--token {}", self.0.run(&line).await.json()["token"].as_str().unwrap())
+    }
+
+    /// Pays rows that name their payers, of which wallets 91 to 93 have 1,000 too.
+    async fn pay_rows(&self, rows: &str, flags: &str) -> Ran {
+        self.0.run("wallet open 91-93").await.says(0, "");
+        for payer in 91..=93 {
+            self.0.run(&format!("issue --to {payer} --amount 1000 --key funds")).await.says(0, "");
+        }
+        self.0.run(&File::new().pay(&format!("from,to,amount\n{rows}"), flags)).await
+    }
+
     async fn held(&self) -> u64 {
         self.0.balance("90".parse().unwrap()).await.held.0
     }
@@ -163,6 +178,53 @@ async fn a_namesakes_row_is_noticed_whatever_its_key_and_whoever_may_read_that_r
     let both = format!("{own}900001,300\n");
     bureau.pay(&both, &format!("{flags} --amend")).await.says(3, "row 2  repeat");
     assert_eq!(finals(&bureau.0, 2).await, [400, 5]);
+}
+
+#[tokio::test]
+async fn a_tied_token_notices_a_row_under_each_payer_that_its_run_has_had() {
+    let bureau = Bureau::new().await;
+    let (rows, tied) = ("91,900001,30\n90,900001,30\n", bureau.tied("1-2,90,92").await);
+    bureau.pay_rows(rows, "--key jan --owner 1").await.says(0, "paid now: 2 rows");
+    for (payer, flags) in [(90, "jan --owner 2"), (90, "Jan --owner 1"), (92, "Jan --owner 1")] {
+        let (row, flags) = (format!("{payer},900001,30\n"), format!("--key {flags} {tied}"));
+        bureau.pay_rows(&row, &flags).await.says(3, "row 1  repeat");
+    }
+    assert_eq!(finals(&bureau.0, 1).await, [60]);
+}
+
+#[tokio::test]
+async fn a_token_that_may_not_ask_a_namesake_adds_rows_only_when_told_to() {
+    let bureau = Bureau::new().await;
+    let flags = format!("--key jan --owner 1 {}", bureau.tied("1,90-91").await);
+    bureau.pay_rows("91,900001,5\n", &flags).await.says(0, "paid now: 1 row");
+    bureau.pay_rows("90,900002,30\n", "--key jan").await.says(0, "paid now: 1 row");
+    let (rows, flags) = ("91,900001,5\n90,900002,30\n", format!("{flags} --amend"));
+    bureau.pay_rows(rows, &flags).await.says(3, "the cluster's own run jan");
+    assert_eq!(finals(&bureau.0, 2).await, [5, 30]);
+    bureau.pay_rows(rows, &format!("{flags} --again")).await.says(0, "paid now: 1 row");
+}
+
+#[tokio::test]
+async fn a_run_is_a_namesake_in_a_payer_from_which_it_has_held_nothing() {
+    let bureau = Bureau::new().await;
+    bureau.0.run("transfer --from 90 --to 900001 --amount 30 --key own").await.says(0, "");
+    bureau.pay("to,amount,key\n900001,30,own\n", "--owner 1").await.says(0, "paid earlier: 1");
+    bureau.pay("to,amount\n900001,30\n", "--owner 2").await.says(3, "row 1  repeat");
+
+    bureau.pay_rows("91,900002,30\n", "--key feb --owner 1").await.says(0, "paid now: 1");
+    let moved = "92,900002,30\n";
+    bureau.pay_rows(moved, "--key feb --owner 1 --amend").await.says(0, "paid earlier: 1");
+    bureau.pay_rows(moved, "--key feb --owner 2").await.says(3, "row 1  repeat");
+    assert_eq!(finals(&bureau.0, 2).await, [30, 30]);
+}
+
+#[tokio::test]
+async fn a_namesake_in_one_payer_is_asked_about_the_rows_of_all() {
+    let bureau = Bureau::new().await;
+    bureau.pay_rows("90,900001,30\n", "--key jan --owner 1").await.says(0, "paid now: 1");
+    let rows = "91,900001,30\n90,900002,5\n";
+    bureau.pay_rows(rows, "--key jan --owner 2").await.says(3, "row 1  repeat");
+    assert_eq!(finals(&bureau.0, 2).await, [30, 0]);
 }
 
 #[tokio::test]
