@@ -155,3 +155,40 @@ def test_a_withdrawn_row_that_has_come_back_is_recovered(tmp_path):
         new.run(*LAST_RUN)
         new.run("set", "--reset", "recovering")
         assert read_run(new, "jan")[2][1:] == [("2:jan.to6.try2", "completed")]
+
+
+def bounce_and_retry(tmp_path, release, name):
+    """A token that cannot read wallet 9 pays it before and after it is opened. Gives the ID of each attempt."""
+    with losing(tmp_path, release, kept_shards=[0, 1, 2]) as lost:
+        token = lost.report("token", "create", "firm", "--scopes=read,transfer", "--wallets=1,2")
+        run = {"name": name, "owner": 1, "rows": [{"from": 2, "to": 9, "amount": 30}]}
+        with lost.connect(token["token"]) as http:
+            [first] = http.post("/v1/runs", json=run).json()["rows"]
+            lost.run("wallet", "open", "9")
+            [second] = http.post("/v1/runs", json=run).json()["rows"]
+        assert (first["reason"], second["status"]) == ("unknown_payee", "completed")
+    return first["id"], second["id"]
+
+
+@pytest.mark.parametrize(
+    ("release", "name", "kept_shards"),
+    [(None, "jan", [1]), (None, LONG, [0, 1]), (None, LONG, [0]), ("fc1cbfc0", "jan", [0, 1])],
+    ids=["its record", "both", "its retry", "the last release"],
+)
+def test_an_attempt_that_was_retried_is_not_guessed_to_have_paid(
+    tmp_path, release, name, kept_shards
+):
+    """Bug 620. The payer's shard has lost all that came after the first debit."""
+    first, _ = bounce_and_retry(tmp_path, release, name)
+    lines = (tmp_path / "lost/events.jsonl").read_text().splitlines()
+    last = min(it["number"] for it in map(json.loads, lines) if it.get("id") == first and it["shard"] == 2)
+    keep_events(
+        tmp_path, lambda it: it["shard"] in kept_shards or (it["shard"] == 2 and it["number"] <= last)
+    )
+
+    with restored(tmp_path) as new:
+        new.run("wallet", "open", "9")
+        new.run(*LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        assert send(new, 1, 9, name) == 200
+        assert finals(new.client(), 2, 9) == [70, 30]

@@ -9,6 +9,7 @@
 //!
 //! With a retention, a run's name is a dated key, and the run is forgotten when that expires, as a transfer is.
 
+mod keys;
 mod likeness;
 
 use std::fmt;

@@ -23,6 +23,7 @@ mod lane;
 mod loose;
 mod plan;
 mod report;
+mod retries;
 mod stories;
 mod wallets;
 

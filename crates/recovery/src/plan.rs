@@ -17,6 +17,7 @@ use crate::{
     Gap, Input, Record,
     extent::Extents,
     item::{Item, are_rivals, is_paid_refund},
+    retries::Retries,
     stories::{Place, Stories},
     wallets::{Wallets, Witness},
 };
@@ -30,6 +31,7 @@ pub struct Plan<'a> {
     /// Tells the events beyond the backup from any others.
     pub(crate) hash: u64,
     runs: BTreeMap<Place, RunFact>,
+    retries: Retries,
     /// The refunds whose tally no event has told, each with its payment.
     uncounted: HashMap<TransferId, PartId>,
     /// The amounts of those payments, by ID and leg, as far as they are known.
@@ -45,6 +47,7 @@ impl<'a> Plan<'a> {
             wallets: Wallets::default(),
             hash: 0,
             runs: BTreeMap::new(),
+            retries: Retries::default(),
             uncounted: HashMap::default(),
             paid: BTreeMap::new(),
         };
@@ -91,6 +94,7 @@ impl<'a> Plan<'a> {
         self.extents.note(&self.input, lane, &record);
         self.wallets.note_openings(fact)?;
         self.wallets.note_closing(fact, Witness::Event(place), at_ms);
+        self.retries.note(fact);
         match record.fact {
             Fact::Run(fact) => _ = self.runs.insert(place, *fact),
             Fact::Transfer { transfer, step, .. } => match (transfer.refund_of().cloned(), step) {
@@ -200,7 +204,8 @@ impl<'a> Plan<'a> {
     ///
     /// A shard records no event when it sends money back. But if its events are whole, and lack the credit, then a part
     /// has been returned if its payee has closed, or if a later one in its channel was credited. The reason is a guess.
-    /// Where this knows none, the payee still stands as it did.
+    /// A payroll's row has also come back if it [was retried](Retries). Where this knows none, the payee still stands
+    /// as it did.
     pub(crate) fn likely_return(
         &self,
         part: &Transfer,
@@ -209,18 +214,21 @@ impl<'a> Plan<'a> {
         let payee = part.payee()?;
         let (source, lane) =
             (self.input.map().shard_of(part.id.wallet), self.extents.lane_of(payee));
-        if !self.input.are_numbered || self.input.are_filtered || !self.extents.is_whole(lane) {
+        let is_whole =
+            self.input.are_numbered && !self.input.are_filtered && self.extents.is_whole(lane);
+        let was_retried = self.retries.has_failed(part);
+        if !is_whole && !was_retried {
             return None;
         }
         if self.wallets.closed.get(&payee).is_some_and(|it| it.witness > Witness::Payer) {
             return Some(Reason::PayeeClosed);
         }
         let has_arrived = is_ahead_of_credit || self.stories.is_overtaken(part, source, lane);
-        let opening = self.wallets.opened.get(&payee).filter(|_| has_arrived)?;
-        Some(match opening {
-            _ if opening.asset != part.asset() => Reason::AssetMismatch,
-            _ if opening.is_new => Reason::UnknownPayee,
-            _ => Reason::PayeeLimit,
-        })
+        match self.wallets.opened.get(&payee).filter(|_| has_arrived || was_retried) {
+            Some(opening) if opening.asset != part.asset() => Some(Reason::AssetMismatch),
+            Some(opening) if opening.is_new => Some(Reason::UnknownPayee),
+            Some(_) => Some(Reason::PayeeLimit),
+            None => was_retried.then_some(Reason::PayeeLimit),
+        }
     }
 }

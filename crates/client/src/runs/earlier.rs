@@ -161,9 +161,8 @@ async fn paid_under_keys<'a>(
     rows: &[&'a RunRow],
     mut events: usize,
 ) -> Result<Option<Vec<(TransferId, &'a RunRow)>>, Error> {
-    let attempts = |&row: &&'a RunRow| {
-        (1..=ATTEMPTS).map(move |it| (keys::of_attempt(&row.first_key, it), row))
-    };
+    let attempts =
+        |&row: &&'a RunRow| (1..=ATTEMPTS).map(move |it| (row.first_key.of_attempt(it), row));
     let by_key = HashMap::<_, _>::from_iter(rows.iter().flat_map(attempts));
     let (mut found, mut from) = (Vec::new(), None);
     while events > 0 {

@@ -6,31 +6,25 @@
 use std::collections::HashSet;
 
 use tollgate_ledger::{Key, RunId, TransferId, WalletId};
-use uuid::Builder;
 
 /// The stem that a run of this `owner` tries if another run has taken `stem`.
 pub fn next_stem(stem: &Key, owner: Option<WalletId>) -> Key {
-    derive(stem, &format!("of{}", owner.map_or(0, WalletId::get)))
+    stem.derive(&format!("of{}", owner.map_or(0, WalletId::get)))
 }
 
 /// The first key of the payee's `nth` row, from 1.
 pub fn of_row(stem: &Key, payee: WalletId, nth: usize) -> Key {
-    derive(stem, &if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
-}
-
-/// A transfer that fails uses up its key, so each of a row's attempts, from 1, has its own.
-pub fn of_attempt(first: &Key, attempt: u32) -> Key {
-    if attempt == 1 { first.clone() } else { derive(first, &format!("try{attempt}")) }
+    stem.derive(&if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
 }
 
 /// The key of a payer's `nth` hold, from 1.
 pub fn of_hold(stem: &Key, nth: u32) -> Key {
-    derive(stem, &format!("hold{nth}"))
+    stem.derive(&format!("hold{nth}"))
 }
 
 /// The key of the `nth` place, from 1, in the [list](super::claims) of the later runs with this name.
 pub fn of_namesake(name: &Key, nth: usize) -> Key {
-    derive(name, &format!("namesake{nth}"))
+    name.derive(&format!("namesake{nth}"))
 }
 
 /// The run that a hold's key suggests, unless that is a hash. If it names no owner, the payer is taken for that.
@@ -53,20 +47,6 @@ pub fn is_derived(id: &TransferId, name: &Key, rows: &HashSet<&TransferId>) -> b
         || base(".try").is_some_and(|key| rows.contains(&TransferId { wallet: id.wallet, key }))
 }
 
-/// `base.suffix`, or else its hash: with the date of `base` if that has one, as a retention demands.
-fn derive(base: &Key, suffix: &str) -> Key {
-    let text = format!("{base}.{suffix}");
-    let hash = || *blake3::hash(text.as_bytes()).as_bytes();
-    match base.date_ms() {
-        0 => text
-            .parse()
-            .unwrap_or_else(|_| Builder::from_custom_bytes(start_of(hash())).into_uuid().into()),
-        date_ms => {
-            Builder::from_unix_timestamp_millis(date_ms, &start_of(hash())).into_uuid().into()
-        }
-    }
-}
-
 pub fn start_of<const N: usize>(hash: [u8; 32]) -> [u8; N] {
     std::array::from_fn(|place| hash[place])
 }
@@ -81,7 +61,7 @@ mod tests {
         let keys = names.map(|name| {
             let (name, payee) = (name.parse().unwrap(), "17".parse().unwrap());
             let (first, second) = (of_row(&name, payee, 1), of_row(&name, payee, 2));
-            format!("{} {} {}", of_attempt(&first, 1), of_attempt(&second, 2), of_hold(&name, 1))
+            format!("{} {} {}", first.of_attempt(1), second.of_attempt(2), of_hold(&name, 1))
         });
         let expected = [
             "2027-01.to17 2027-01.to17_2.try2 2027-01.hold1",

@@ -87,7 +87,7 @@ impl Line {
 
     fn go_to(&mut self, attempt: u32) {
         self.row.attempt = attempt;
-        self.row.payment.id.key = keys::of_attempt(&self.row.first_key, attempt);
+        self.row.payment.id.key = self.row.first_key.of_attempt(attempt);
     }
 
     /// Goes through its attempts, up to one that has paid or is unused.

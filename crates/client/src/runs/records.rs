@@ -1,7 +1,7 @@
 //! Reads and writes the ledger's record of a run.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     ops::Range,
     time::{Duration, Instant},
 };
@@ -16,7 +16,8 @@ use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest, clock};
 
 use super::{
     keys,
-    requests::{Requests, invalid, refused, without_effect},
+    plan::gist,
+    requests::{Requests, invalid, refused, unless_hidden, without_effect},
 };
 use crate::{Client, Error};
 
@@ -153,30 +154,70 @@ impl<'a> Recorded<'a> {
         }
     }
 
-    /// The rows for those `paid` captures that it lacks. A later attempt at one of its rows takes that one's place,
-    /// and an earlier one has failed. A row that was withdrawn may have come back under the attempt that it had then.
-    fn rows_lacked(&self, mut paid: Vec<Transfer>) -> Vec<RunRow> {
+    /// The rows that make it have each of these `paid` captures. An attempt at one of its rows takes that one's place,
+    /// and a row that was withdrawn may have come back so.
+    ///
+    /// If a recovery's guess has paid several attempts at one row, each of the later ones becomes a row of its own.
+    async fn rows_lacked(&self, mut paid: Vec<Transfer>) -> Result<Vec<RunRow>, Error> {
         let present = self.rows.values().filter(|it| !it.is_withdrawn);
         let known = HashSet::<_>::from_iter(present.map(|it| &it.payment.id));
         paid.retain(|it| !known.contains(&it.id));
-        let mut attempts = HashMap::new();
-        for row in self.rows.values().filter(|_| !paid.is_empty()) {
+        let mut places = HashMap::new();
+        for (place, row) in self.rows.values().enumerate().filter(|_| !paid.is_empty()) {
             for attempt in 1..=row.attempt + ATTEMPTS_UNRECORDED_MAX {
-                let key = keys::of_attempt(&row.first_key, attempt);
+                let key = row.first_key.of_attempt(attempt);
                 let id = TransferId { wallet: row.payment.id.wallet, key };
-                attempts
-                    .insert(id, (attempt >= row.attempt).then(|| (row.first_key.clone(), attempt)));
+                if attempt == 1 || !self.rows.contains_key(&id) {
+                    places.insert(id, (place, attempt));
+                }
             }
         }
-        let row = |capture: Transfer| {
-            let (first_key, attempt) = attempts
-                .remove(&capture.id)
-                .unwrap_or_else(|| Some((capture.id.key.clone(), 1)))?;
+        let (mut lacked, mut attempts) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for capture in paid {
             let payment = Transfer::new(capture.id.clone(), capture.kind, capture.amount)
                 .with_reference(capture.reference().cloned());
-            Some(RunRow { payment, first_key, attempt, is_withdrawn: false })
-        };
-        paid.into_iter().filter_map(row).filter(|it| it.flaw().is_none()).collect()
+            match places.remove(&capture.id) {
+                Some((place, attempt)) => {
+                    let row = RunRow {
+                        payment,
+                        attempt,
+                        is_withdrawn: false,
+                        ..self.rows[place].clone()
+                    };
+                    attempts.entry(place).or_default().push(row);
+                }
+                None => lacked.push(first_attempt(payment)),
+            }
+        }
+        let settle = |(place, attempts)| self.paid_attempts(&self.rows[place], attempts);
+        let settled = self.requests.each(("checking", LOOKUPS_AT_ONCE), attempts, settle).await?;
+        lacked.extend(settled.into_iter().flatten());
+        lacked.retain(|it| it.flaw().is_none());
+        Ok(lacked)
+    }
+
+    /// The rows that take the place of a `recorded` one, whose other `attempts` a recovery has sent. One whose end was
+    /// guessed may have come back all the same.
+    async fn paid_attempts(
+        &self,
+        recorded: &RunRow,
+        attempts: Vec<RunRow>,
+    ) -> Result<Vec<RunRow>, Error> {
+        let mut paid = Vec::new();
+        for row in attempts.into_iter().chain((!recorded.is_withdrawn).then(|| recorded.clone())) {
+            let found = unless_hidden(self.requests.look_up(&row.payment.id).await)?;
+            let is_own = |it: &Transfer| {
+                gist(it) == gist(&row.payment) && it.run().is_none_or(|run| run == self.id)
+            };
+            if found.is_some_and(|it| it.status.reason().is_none() && is_own(&it.transfer)) {
+                paid.push(row);
+            }
+        }
+        paid.sort_by_key(|it| it.attempt);
+        let later = paid.split_off(paid.len().min(1));
+        paid.retain(|it| it != recorded);
+        paid.extend(later.into_iter().map(|it| first_attempt(it.payment)));
+        Ok(paid)
     }
 
     /// For each of these rows, another of the owner's runs that has had its like.
@@ -245,6 +286,10 @@ impl<'a> Recorded<'a> {
     }
 }
 
+fn first_attempt(payment: Transfer) -> RunRow {
+    RunRow { first_key: payment.id.key.clone(), payment, attempt: 1, is_withdrawn: false }
+}
+
 fn pages(rows: &[RunRow]) -> Vec<(usize, Vec<RunRow>)> {
     rows.chunks(RUN_PAGE_ROWS).map(<[_]>::to_vec).enumerate().collect()
 }
@@ -286,7 +331,7 @@ impl Client {
         paid: Vec<Transfer>,
     ) -> Result<HashSet<TransferId>, Error> {
         let run = self.review_run(id).await?;
-        Ok(run.rows_lacked(paid).into_iter().map(|it| it.payment.id).collect())
+        Ok(run.rows_lacked(paid).await?.into_iter().map(|it| it.payment.id).collect())
     }
 
     async fn review_run<'a>(&'a self, id: &'a RunId) -> Result<Recorded<'a>, Error> {
@@ -298,7 +343,7 @@ impl Client {
     /// During a recovery, gives a run a revision with those of these paid rows that it lacks, and counts them.
     pub async fn recover_paid_rows(&self, id: &RunId, paid: Vec<Transfer>) -> Result<usize, Error> {
         let mut run = self.review_run(id).await?;
-        let rows = run.rows_lacked(paid);
+        let rows = run.rows_lacked(paid).await?;
         let count = rows.len();
         if count > 0 && !run.commit(run.store(rows).await?).await? {
             return Err(refused(Refusal::Conflict));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tollgate_client::{authorization, new_key};
-use tollgate_ledger::{Amount, Key, RunId, WalletId};
+use tollgate_ledger::{Amount, Key, Kind, RunId, RunRecord, RunRow, Tier, Transfer, WalletId};
 use tollgate_local::Action;
 use tollgate_wire::Node;
 use uuid::Builder;
@@ -507,4 +507,31 @@ async fn a_former_payer_is_found_however_busy_the_payee_has_been() {
     group.pay(&"13,900001,1\n".repeat(10_000), "--key trade").await.says(0, "");
     group.pay("11,900001,10\n", "--key jan").await;
     assert_eq!(group.paid().await[0], 10_010, "both payers have paid");
+}
+
+#[tokio::test]
+async fn a_recovery_adds_each_paid_attempt_whichever_the_record_has() {
+    let group = Group::new().await;
+    let client = &group.0.client;
+    for (name, recorded, paid) in [("a", 2, &[1][..]), ("b", 2, &[1, 2]), ("c", 1, &[1, 2, 3])] {
+        let run = RunId { owner: None, name: name.parse().unwrap() };
+        let attempt = |nth: u32| {
+            let id = if nth == 1 { format!("10:{name}") } else { format!("10:{name}.try{nth}") };
+            Transfer::new(id.parse().unwrap(), Kind::Payment("900001".parse().unwrap()), Amount(5))
+        };
+        let (payment, first_key) = (attempt(recorded), run.name.clone());
+        let rows = vec![RunRow { payment, first_key, attempt: recorded, is_withdrawn: false }];
+        let revision = RunRecord::Revision { number: 1, draft: 7, pages: 1 };
+        let records = vec![RunRecord::Page { draft: 7, number: 0, rows }, revision];
+        client.recover_run(&run, records).await.unwrap();
+        let paid = Vec::from_iter(paid.iter().copied().map(attempt));
+        for payment in &paid {
+            client.submit(payment.clone(), Tier::Safe, false).settled().await.unwrap();
+        }
+        client.recover_paid_rows(&run, paid.clone()).await.unwrap();
+        assert_eq!(client.recover_paid_rows(&run, paid.clone()).await, Ok(0));
+        let report = client.read_run(&run, &()).await.unwrap().unwrap();
+        assert!(report.is_paid(), "{report:?}");
+        assert_eq!(Vec::from_iter(report.rows.into_iter().map(|it| it.payment)), paid);
+    }
 }
