@@ -59,4 +59,6 @@ These are seconds for two tries each, in turns, with two shards and the command 
 
 `payroll/sequences.rs` gives 48 bureaus 36 random steps each: four owners, two names, two payers, own keys, amendments, `again`, and two commands at once. Two disasters each take all of one shard's later events, the end of another's and the middle of a third's. It checks every report against the payments that were made, and each run's record after each recovery.
 
-The code before this design failed all of the 7 seeds that were tried. This design passed all of 37. The test interrupts no command, and has no retention and no payment of version 19.
+The code before this design failed all of the 7 seeds that were tried. This design passed all of 37. The test interrupts no command, and has no payment of version 19.
+
+It first had no tied token, no row that bounced and no retention, and so missed bugs [618](bugs/bug-618-row-filed-under-its-first-payer-only.md), [619](bugs/bug-619-refused-question-taken-for-no-repeat.md) and [620](bugs/bug-620-last-run-paid-a-retried-attempt.md). Now it has all three, and moves single rows between payers. A restored dev cluster has no tokens, so the tied token acts only before the first disaster, and in the test with a retention.

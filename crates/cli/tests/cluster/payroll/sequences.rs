@@ -7,6 +7,7 @@ use std::{
     collections::{HashMap, HashSet},
     fs,
     path::Path,
+    time::{Duration, Instant},
 };
 
 use futures::future::join_all;
@@ -18,11 +19,12 @@ use rand::{
 use serde_json::Value;
 use tempfile::TempDir;
 use tollgate_client::{
-    Client,
-    runs::{Amend, Payment, Report, RowState, Run},
+    Client, new_key,
+    runs::{Amend, Payment, Report, RowState, Run, Stop},
 };
 use tollgate_ledger::{Amount, Key, RunId, Status, Tier, Transfer, TransferId, WalletId};
-use tollgate_wire::Refusal;
+use tollgate_wire::{BoundsChange, Refusal, Token};
+use uuid::Builder;
 
 use crate::{
     backup::replace,
@@ -32,11 +34,12 @@ use crate::{
 const SHARDS: u16 = 3;
 const BUREAUS: u64 = 48;
 const DISASTERS: usize = 2;
-/// How many commands a bureau gives before each disaster, and after the last.
+/// How many commands a bureau gives after each disaster. It gives three times as many before the first.
 const COMMANDS: usize = 12;
 const FUNDS: u64 = 1_000_000;
+const RETENTION: Duration = Duration::from_secs(4);
 
-/// A payment that has completed, and the run that has made it.
+/// A payment, and the run that has made it.
 struct Paid {
     run: RunId,
     row: Transfer,
@@ -44,14 +47,23 @@ struct Paid {
 
 struct Bureau {
     random: StdRng,
+    /// The clerk may not read the last.
     payers: Vec<WalletId>,
+    /// The first sometimes has a ceiling, of which the clerk cannot know.
     payees: Vec<WalletId>,
+    owners: Vec<WalletId>,
+    /// Its token is tied to the owners and to some payers.
+    clerk: Option<Client>,
     runs: Vec<RunId>,
     /// The rows that each run was last given.
     files: HashMap<RunId, Vec<Payment>>,
     paid: HashMap<TransferId, Paid>,
-    /// The payee and amount of each row that a run has been given with `again`.
+    /// The payments that have come back since the last disaster.
+    bounced: HashMap<TransferId, Paid>,
+    /// The payee and amount of each row that a run has been given with `again`, or had before another rightly paid it.
     leaves: HashSet<(RunId, Option<WalletId>, Amount)>,
+    /// The rows that each run has recorded.
+    recorded: Vec<Paid>,
     story: Vec<String>,
 }
 
@@ -59,14 +71,20 @@ fn is_alike(one: &Transfer, other: &Transfer) -> bool {
     (one.kind, one.amount) == (other.kind, other.amount)
 }
 
+/// Whether the retention may have passed its name.
+fn has_expired(run: &RunId) -> bool {
+    let age_ms = new_key().date_ms() - run.name.date_ms();
+    run.name.date_ms() > 0 && u128::from(age_ms) >= RETENTION.as_millis()
+}
+
 impl Bureau {
     async fn new(dev: &Dev, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let mut wallets = Vec::new();
-        for funds in [FUNDS, FUNDS, 0, 0, 0, 0, 0] {
+        for funds in [FUNDS, FUNDS, FUNDS, 0, 0, 0, 0, 0] {
             wallets.push(dev.wallet(random.random_range(0..SHARDS), funds).await);
         }
-        let owners = [None, Some(wallets[0]), Some(wallets[2]), Some(wallets[3])];
+        let owners = [None, Some(wallets[0]), Some(wallets[3]), Some(wallets[4])];
         // The keys of a long name are hashes.
         let width = *[0, 61].choose(&mut random).unwrap();
         let names = ["jan", "jan", "jan", "Jan"].map(|it| format!("{it}{seed:0width$}"));
@@ -77,13 +95,52 @@ impl Bureau {
         Self {
             runs: (0..4).map(run).collect(),
             random,
-            payers: wallets[..2].into(),
-            payees: wallets[4..].into(),
+            payers: wallets[..3].into(),
+            payees: wallets[5..].into(),
+            owners: wallets[3..5].into(),
+            clerk: None,
+            bounced: HashMap::new(),
+            recorded: Vec::new(),
             files: HashMap::new(),
             paid: HashMap::new(),
             leaves: HashSet::new(),
             story: vec![format!("seed {seed}")],
         }
+    }
+
+    /// A restored dev cluster has no tokens.
+    async fn hire_clerk(&mut self, dev: &Dev) {
+        self.clerk = None;
+        if dev.root_token().is_none() {
+            return;
+        }
+        let wallets = self.payers[..2].iter().chain(&self.owners).map(WalletId::to_string);
+        let (name, wallets) = (rand::random::<u64>(), Vec::from_iter(wallets).join(","));
+        let line =
+            format!("token create t{name} --scopes read,transfer --wallets {wallets} --json");
+        let made = dev.run(&line).await.says(0, "").json();
+        self.clerk = Some(dev.client.with_token(made["token"].as_str().map(Token::from)));
+    }
+
+    /// Gives some of the runs one new dated name. Each keeps its file.
+    fn rename(&mut self, share: f64) {
+        let name = new_key();
+        for run in self.runs.iter_mut().filter(|_| self.random.random_bool(share)) {
+            let file = self.files.get(run).cloned();
+            run.name = name.clone();
+            self.files.extend(file.map(|it| (run.clone(), it)));
+        }
+    }
+
+    async fn move_ceiling(&mut self, dev: &Dev) {
+        let payee = self.payees[0];
+        let room = if self.random.random_bool(0.5) { 0 } else { FUNDS };
+        let max = dev.balance(payee).await.r#final.0 + room;
+        self.story.push(format!("{payee} has room for {room}"));
+        dev.client
+            .set_bounds(payee, BoundsChange { max: Some(Some(Amount(max))), ..Default::default() })
+            .await
+            .unwrap();
     }
 
     #[track_caller]
@@ -92,7 +149,7 @@ impl Bureau {
     }
 
     fn payer(&mut self) -> WalletId {
-        self.payers[usize::from(self.random.random_bool(0.2))]
+        self.payers[*[0, 0, 0, 0, 1, 2, 2].choose(&mut self.random).unwrap()]
     }
 
     /// Mostly the run's last file, and else another's, with a few changes.
@@ -111,38 +168,66 @@ impl Bureau {
             let from = self.payer();
             rows.iter_mut().for_each(|it| it.from = from);
         }
+        if self.random.random_bool(0.3) {
+            let row = Payment { from: self.payer(), ..rows.last().unwrap().clone() };
+            rows.truncate(rows.len() - usize::from(self.random.random_bool(0.7)));
+            rows.push(row);
+        }
         let has_keys = rows[0].key.is_some() != self.random.random_bool(0.15);
         let initial = &id.name.to_string()[..1];
         for (number, row) in rows.iter_mut().enumerate() {
-            let key = format!("{initial}{number}").parse::<Key>().unwrap();
+            let key: Key = match id.name.date_ms() {
+                0 => format!("{initial}{number}").parse().unwrap(),
+                ms => {
+                    Builder::from_unix_timestamp_millis(ms, &[number as u8; 10]).into_uuid().into()
+                }
+            };
             row.key = has_keys.then_some(key);
         }
         rows
     }
 
-    fn command(&mut self) -> Run {
+    fn command(&mut self, by_clerk: bool) -> Run {
         let id = self.runs.choose(&mut self.random).unwrap().clone();
         let mut rows = self.file(&id);
+        for row in rows.iter_mut().filter(|it| by_clerk && it.from == self.payers[2]) {
+            row.from = self.payers[0];
+        }
         let is_known = self.files.insert(id.clone(), rows.clone()).is_some();
         rows.shuffle(&mut self.random);
         let amendments = [Amend::Latest, Amend::Latest, Amend::Latest, Amend::Revision(0)];
         let amend = *amendments.choose(&mut self.random).unwrap();
         let amend = self.random.random_bool(if is_known { 0.7 } else { 0.1 }).then_some(amend);
-        let again = self.random.random_bool(0.35);
+        let again = self.random.random_bool(0.25);
         let left = rows.iter().filter(|_| again);
         self.leaves.extend(left.map(|it| (id.clone(), Some(it.to), it.amount)));
         Run { amend, again, ..Run::new(id, rows) }
     }
 
     /// Gives one command, or two at once.
-    async fn step(&mut self, client: &Client) {
+    async fn step(&mut self, dev: &Dev) {
+        if self.random.random_bool(0.3) {
+            self.move_ceiling(dev).await;
+        }
+        let clerk = self.clerk.clone().filter(|_| self.random.random_bool(0.6));
+        let (by_clerk, client) = (clerk.is_some(), clerk.unwrap_or_else(|| dev.client.clone()));
         let count = 1 + usize::from(self.random.random_bool(0.2));
-        let runs = Vec::from_iter((0..count).map(|_| self.command()));
+        let runs = Vec::from_iter((0..count).map(|_| self.command(by_clerk)));
         let reports = join_all(runs.iter().map(|it| client.pay_run(it))).await;
-        let reports = Vec::from_iter(reports.into_iter().map(Result::unwrap));
+        let answered = runs.into_iter().zip(reports).filter_map(|(run, report)| match report {
+            Err(error) => match error.refusal() {
+                Some(Refusal::OutOfRange(_)) if by_clerk => None,
+                Some(Refusal::Expired) if has_expired(&run.id) => None,
+                _ => panic!("{error}:\n{}", self.story.join("\n")),
+            },
+            Ok(report) => Some((run, report)),
+        });
+        let (runs, reports): (Vec<_>, Vec<_>) = answered.unzip();
+        self.story.push(format!("by the clerk: {by_clerk}"));
         let earlier = HashSet::<_>::from_iter(self.paid.keys().cloned());
         for (run, report) in runs.iter().zip(&reports) {
             self.tell(run, report, count);
+            self.note_unpaid(&run.id, report);
             for row in report.rows.iter().filter(|it| it.state == RowState::Sent(Status::Completed))
             {
                 let paid = Paid { run: run.id.clone(), row: row.payment.clone() };
@@ -153,14 +238,39 @@ impl Bureau {
         for (run, report) in runs.iter().zip(&reports) {
             self.check_claims(&run.id, report);
             // Of two commands at once, the one with `again` may have come second.
-            let is_rival =
-                |it: &Paid| earlier.contains(&it.row.id) || runs.iter().all(|it| !it.again);
+            let is_rival = |it: &Paid| {
+                (earlier.contains(&it.row.id) || runs.iter().all(|it| !it.again))
+                    && !(by_clerk && it.row.id.wallet == self.payers[2])
+                    && !has_expired(&it.run)
+            };
             for row in report.rows.iter().filter(|it| it.state == RowState::Sent(Status::Completed))
             {
                 self.check_payment(run, &row.payment, &runs, is_rival);
             }
         }
-        self.check_balances(client).await;
+        for (run, report) in runs.iter().zip(&reports) {
+            let is_unseen = |it: &Paid| {
+                run.again || has_expired(&it.run) || by_clerk && it.row.id.wallet == self.payers[2]
+            };
+            for other in self.recorded.iter().filter(|it| it.run != run.id && is_unseen(it)) {
+                if report.rows.iter().any(|it| is_alike(&it.payment, &other.row)) {
+                    self.leaves.insert((other.run.clone(), other.row.payee(), other.row.amount));
+                }
+            }
+        }
+        self.check_balances(&dev.client).await;
+    }
+
+    fn note_unpaid(&mut self, run: &RunId, report: &Report) {
+        let is_recorded = report.revision > 0
+            && matches!(report.stop, None | Some(Stop::Unfunded { .. } | Stop::Unpayable));
+        for row in report.rows.iter().filter(|it| is_recorded && !it.state.is_paid()) {
+            let unpaid = || Paid { run: run.clone(), row: row.payment.clone() };
+            self.recorded.push(unpaid());
+            if matches!(row.state, RowState::Sent(_)) {
+                self.bounced.insert(row.payment.id.clone(), unpaid());
+            }
+        }
     }
 
     fn tell(&mut self, run: &Run, report: &Report, count: usize) {
@@ -220,18 +330,26 @@ impl Bureau {
         }
     }
 
-    /// Forgets the payments that a disaster has taken. Their runs must have all the others.
-    async fn take_stock(&mut self, client: &Client) {
+    /// Forgets the payments that a disaster has taken, and adds those that its recovery has made on a guess, which
+    /// the `events` must not disprove. Their runs must have them all.
+    async fn take_stock(&mut self, client: &Client, events: &str) {
+        let bounced = HashSet::<_>::from_iter(self.bounced.keys().cloned());
+        self.paid.extend(self.bounced.drain());
         for id in Vec::from_iter(self.paid.keys().cloned()) {
             let look_up = async || client.lookup(id.clone(), None, Tier::Safe).await;
             let found = until(look_up, |it| !it.as_ref().is_ok_and(|it| !it.status.is_terminal()));
-            match found.await {
-                Ok(found) => assert_eq!(found.status, Status::Completed),
-                Err(error) => {
-                    assert_eq!(error.refusal(), Some(&Refusal::NotFound));
-                    self.story.push(format!("a disaster has taken {id}"));
-                    self.paid.remove(&id);
-                }
+            let found =
+                found.await.inspect_err(|it| assert_eq!(it.refusal(), Some(&Refusal::NotFound)));
+            if !found.is_ok_and(|it| it.status == Status::Completed) {
+                self.story.push(format!("{id} is unpaid"));
+                self.paid.remove(&id);
+            } else if bounced.contains(&id) {
+                self.story.push(format!("a guess has paid {id}"));
+                // Anybody may cancel a key, so only a run's record or its payment is proof.
+                let next = format!("\"{id}.try2\"");
+                let is_retried =
+                    events.lines().any(|it| it.contains(&next) && it.contains("\"run\""));
+                self.require(!is_retried, "a recovery has paid an attempt that was retried");
             }
         }
         self.story.push("the recovery has ended".into());
@@ -247,6 +365,7 @@ impl Bureau {
 }
 
 /// Restores the `folder`'s backup. Its shards lose a stretch of their later events each, which may be none or all.
+/// Half of the other refunds are lost too, so that their ends must be guessed.
 async fn suffer_disaster(dev: Dev, folder: &Path, begun: &[u64], random: &mut StdRng) -> Dev {
     let [export, part] = ["export", "part.jsonl"].map(|it| folder.join(it));
     dev.run(&format!("export {}", export.display())).await.says(0, "");
@@ -259,7 +378,8 @@ async fn suffer_disaster(dev: Dev, folder: &Path, begun: &[u64], random: &mut St
         let (first, last) = (begun[shard as usize], ended[shard as usize]);
         let (from, to) = losses[shard as usize];
         let place = (number as f64 - first as f64) / (last - first) as f64;
-        place <= from || place > to
+        let is_lost_refund = place > 0.0 && event["type"] == "refunded" && number % 2 == 0;
+        (place <= from || place > to) && !is_lost_refund
     };
     let events = fs::read_to_string(export.join("events.jsonl")).unwrap();
     fs::write(&part, Vec::from_iter(events.lines().filter(is_kept)).join("\n")).unwrap();
@@ -276,11 +396,43 @@ async fn last_events(dev: &Dev) -> Vec<u64> {
     join_all((0..SHARDS).map(last)).await
 }
 
+fn first_seed() -> u64 {
+    std::env::var("PAYROLL_SEED").map_or(0, |it| it.parse().unwrap())
+}
+
+#[tokio::test]
+async fn nor_is_one_paid_twice_while_a_retention_forgets_runs() {
+    let hours = Some(RETENTION.as_secs_f64() / 3_600.0);
+    let dev = Dev::start_with(SHARDS, 1, |it| {
+        (it.secure, it.settings.retention_hours, it.settings.snapshot_bytes) =
+            (true, hours, 65_536);
+    })
+    .await;
+    let work = async |seed| {
+        let mut bureau = Bureau::new(&dev, seed).await;
+        bureau.hire_clerk(&dev).await;
+        bureau.rename(1.0);
+        let (began, mut steps) = (Instant::now(), 0);
+        while steps < 3 * COMMANDS || began.elapsed() < 3 * RETENTION {
+            bureau.step(&dev).await;
+            steps += 1;
+            if steps % 8 == 0 {
+                bureau.rename(0.4);
+            }
+            tokio::time::sleep(RETENTION / 40).await;
+        }
+        bureau.paid.len() as u64
+    };
+    let paid = join_all((0..BUREAUS).map(|it| work(first_seed() + it))).await;
+    assert!(paid.iter().sum::<u64>() > BUREAUS, "most commands were refused: {paid:?}");
+}
+
 #[tokio::test]
 async fn no_row_is_paid_twice_or_called_paid_in_vain() {
-    let first = std::env::var("PAYROLL_SEED").map_or(0, |it| it.parse::<u64>().unwrap());
+    let first = first_seed();
     let (kept, mut random) = (TempDir::new().unwrap(), StdRng::seed_from_u64(first));
-    let (mut dev, mut bureaus) = (Dev::start(SHARDS, 1).await, Vec::new());
+    let (mut dev, mut bureaus) =
+        (Dev::start_with(SHARDS, 1, |it| it.secure = true).await, Vec::new());
     for seed in first..first + BUREAUS {
         bureaus.push(Bureau::new(&dev, seed).await);
     }
@@ -290,15 +442,17 @@ async fn no_row_is_paid_twice_or_called_paid_in_vain() {
         dev.run(&format!("backup {}/backup", folder.display())).await.says(0, "");
         let begun = last_events(&dev).await;
         let work = async |bureau: &mut Bureau| {
-            for _ in 0..COMMANDS {
-                bureau.step(&dev.client).await;
+            bureau.hire_clerk(&dev).await;
+            for _ in 0..COMMANDS * if turn == 0 { 3 } else { 1 } {
+                bureau.step(&dev).await;
             }
         };
         join_all(bureaus.iter_mut().map(work)).await;
         if turn < DISASTERS {
             dev = suffer_disaster(dev, &folder, &begun, &mut random).await;
         }
-        join_all(bureaus.iter_mut().map(|it| it.take_stock(&dev.client))).await;
+        let events = fs::read_to_string(folder.join("part.jsonl")).unwrap_or_default();
+        join_all(bureaus.iter_mut().map(|it| it.take_stock(&dev.client, &events))).await;
     }
     let paid = bureaus.iter().map(|it| it.paid.len() as u64).sum::<u64>();
     assert!(paid > 4 * BUREAUS, "only {paid} rows were paid, so most commands were refused");
