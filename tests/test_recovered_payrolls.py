@@ -158,7 +158,7 @@ def test_a_withdrawn_row_that_has_come_back_is_recovered(tmp_path):
 
 
 def bounce_and_retry(tmp_path, release, name):
-    """A token that cannot read wallet 9 pays it before and after it is opened. Gives the ID of each attempt."""
+    """A token that cannot read wallet 9 pays it before and after it opens. Gives both IDs."""
     with losing(tmp_path, release, kept_shards=[0, 1, 2]) as lost:
         token = lost.report("token", "create", "firm", "--scopes=read,transfer", "--wallets=1,2")
         run = {"name": name, "owner": 1, "rows": [{"from": 2, "to": 9, "amount": 30}]}
@@ -181,9 +181,12 @@ def test_an_attempt_that_was_retried_is_not_guessed_to_have_paid(
     """Bug 620. The payer's shard has lost all that came after the first debit."""
     first, _ = bounce_and_retry(tmp_path, release, name)
     lines = (tmp_path / "lost/events.jsonl").read_text().splitlines()
-    last = min(it["number"] for it in map(json.loads, lines) if it.get("id") == first and it["shard"] == 2)
+    last = min(
+        it["number"] for it in map(json.loads, lines) if it.get("id") == first and it["shard"] == 2
+    )
     keep_events(
-        tmp_path, lambda it: it["shard"] in kept_shards or (it["shard"] == 2 and it["number"] <= last)
+        tmp_path,
+        lambda it: it["shard"] in kept_shards or (it["shard"] == 2 and it["number"] <= last),
     )
 
     with restored(tmp_path) as new:

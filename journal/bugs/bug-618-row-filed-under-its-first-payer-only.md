@@ -1,6 +1,6 @@
 # Bug 618: a row was filed under its run's first payer only
 
-**Found.** An independent tester of the payroll's fixes (a model) found it.
+**Found by** an independent tester of the payroll's fixes (a model).
 
 **How it showed.** A run recorded a row from one payer, and an amendment moved it to another, which paid. A token that could read only the second payer then paid the row again under a mistyped owner or a retyped name. One file with like rows from two payers did the same. `fc1cbfc0` paid once in three of those four cases.
 

@@ -1,6 +1,6 @@
 # Bug 619: a refused question was taken for "no repeat"
 
-**Found.** An independent tester of the payroll's fixes (a model) found it.
+**Found by** an independent tester of the payroll's fixes (a model).
 
 **How it showed.** A run had paid from one wallet, and a namesake without an owner paid a row from another. A tied token amended the first run to add that row, and paid it again with no `--again`. `fc1cbfc0` paid it once.
 

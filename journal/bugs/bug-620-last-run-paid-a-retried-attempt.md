@@ -1,6 +1,6 @@
 # Bug 620: the last run paid an attempt that had been retried
 
-**Found.** An independent tester of the payroll's fixes (a model) found it.
+**Found by** an independent tester of the payroll's fixes (a model).
 
 **How it showed.** A row bounced, and its second attempt paid. A disaster took the payer's events from the refund on. `recover --past-gaps` guessed that the first attempt had been credited. The run then called the row unpaid, and paid it again. If the payee's events had survived, the recovery itself paid both attempts, and the run showed one.
 

@@ -1,6 +1,6 @@
 # Bug 621: a row from a hidden payer stood in the way (partly open)
 
-**Found.** The developer who fixed bug 618 (a model) found it by reading the index.
+**Found by** the developer who fixed bug 618 (a model), by reading the index.
 
 **How it showed.** An owner had a row from a payer that a tied token could not read, and its like from one that it could. That token paid the row again from a third payer.
 

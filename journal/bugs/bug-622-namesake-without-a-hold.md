@@ -1,6 +1,6 @@
 # Bug 622: a namesake was missed outside the payers of its holds
 
-**Found.** An independent tester of the payroll's fixes (a model) found it. The developer who fixed it (a model) found the third case.
+**Found by** an independent tester of the payroll's fixes (a model). The developer who fixed it (a model) found the third case.
 
 **How it showed.** A mistyped owner paid rows again in three cases. The user's program had paid all rows under their own keys. Or an amendment had moved paid rows to another payer. Or the file had the row from another payer, although it shared a second payer with the namesake.
 
