@@ -44,14 +44,18 @@ struct Balances {
 impl WalletSums {
     /// It reads every wallet.
     pub fn of(wallets: &Wallets) -> Self {
+        Self::afresh(wallets, || {})
+    }
+
+    fn afresh(wallets: &Wallets, pause: fn()) -> Self {
         let mut sums =
             Self { hashes: vec![0; BUCKETS], stripes: Default::default(), next_stripe: 0 };
-        (0..STRIPES).for_each(|_| sums.read_stripe(wallets));
+        (0..STRIPES).for_each(|_| sums.read_stripe(wallets, pause));
         sums
     }
 
     /// The same from the changes alone, if those are known, and the last checkpoint has been summed.
-    fn carried_forward(wallets: &Wallets, stripes_read: usize) -> Option<Self> {
+    fn carried_forward(wallets: &Wallets, stripes_read: usize, pause: fn()) -> Option<Self> {
         let trail = wallets.journal.unsummed.as_ref().filter(|_| stripes_read < STRIPES)?;
         let mut sums = trail.since.get()?.clone();
         for (bucket, changes) in wallets.changes(trail).enumerate() {
@@ -59,16 +63,18 @@ impl WalletSums {
                 before.iter().for_each(|before| sums.count(bucket, id, before, -1));
                 sums.count(bucket, id, now, 1);
             }
+            pause();
         }
-        (0..stripes_read).for_each(|_| sums.read_stripe(wallets));
+        (0..stripes_read).for_each(|_| sums.read_stripe(wallets, pause));
         Some(sums)
     }
 
-    fn read_stripe(&mut self, wallets: &Wallets) {
+    fn read_stripe(&mut self, wallets: &Wallets, pause: fn()) {
         self.stripes[self.next_stripe] = Balances::default();
         for bucket in (self.next_stripe..BUCKETS).step_by(STRIPES) {
             self.hashes[bucket] = 0;
             wallets.bucket(bucket).for_each(|(id, it)| self.count(bucket, id, it, 1));
+            pause();
         }
         self.next_stripe = (self.next_stripe + 1) % STRIPES;
     }
@@ -117,12 +123,22 @@ impl Unsummed {
         self.cut_reading(WALLETS_READ)
     }
 
-    /// The same, but it reads at most so many wallets afresh, or one stripe.
+    /// Does what [`Self::cut`] does, and calls `pause` after each bucket of wallets, so that others can have the core.
+    pub fn cut_pausing(&self, pause: fn()) -> Cut {
+        self.sum(WALLETS_READ, pause)
+    }
+
+    /// Does what [`Self::cut`] does, but reads at most so many wallets afresh, or one stripe.
     pub fn cut_reading(&self, wallets_max: usize) -> Cut {
+        self.sum(wallets_max, || {})
+    }
+
+    fn sum(&self, wallets_max: usize, pause: fn()) -> Cut {
         let wallets = &self.books.wallets;
         let stripes = (STRIPES * wallets_max / wallets.len().max(1)).max(1);
         let sum = || {
-            WalletSums::carried_forward(wallets, stripes).unwrap_or_else(|| WalletSums::of(wallets))
+            WalletSums::carried_forward(wallets, stripes, pause)
+                .unwrap_or_else(|| WalletSums::afresh(wallets, pause))
         };
         self.books.cut_with(self.sums.get_or_init(sum))
     }

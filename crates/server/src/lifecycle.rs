@@ -322,7 +322,8 @@ impl Lifecycle {
 
     /// Adds up a replica's books at a checkpoint, on another thread.
     pub fn sum(&self, node: Node, books: Unsummed) {
-        self.threads.summer.run(move || Event::Summed(node, Box::new(books.cut())));
+        let sum = move || books.cut_pausing(tollgate_storage::let_others_run);
+        self.threads.summer.run(move || Event::Summed(node, Box::new(sum())));
     }
 
     /// Keeps the end of a replica's log in its folder, and waits for the disk. One that has stopped
