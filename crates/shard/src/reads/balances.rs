@@ -19,8 +19,8 @@ const SHARED_DEPENDS_ON: usize = 4_096;
 /// What a wallet's number and its balance take in memory, and what an ID with the longest key does.
 const BALANCE_BYTES: usize = size_of::<WalletId>() + size_of::<Option<Balance>>();
 const ID_BYTES: usize = 128;
-/// Naming one transfer in a read of one wallet. A read that names the most takes about as
-/// long as six that name none.
+/// Naming one transfer in a read of one wallet. A read that names the most counts as about
+/// six that name none.
 const ID_COST: Cost = 8;
 
 pub(crate) struct BalancesRead {
