@@ -63,6 +63,7 @@ impl Runs {
                 return Ok(Some(Reply::RunRecord(record)));
             }
             RunAction::ReadAge(slot) => {
+                check_kept(cx.books, &run, slot)?;
                 let event = cx.books.run_record_event(&run, slot, cx.archive);
                 let age = self.sightings.age(event.ok_or(Refusal::NotFound)?, cx.now);
                 return Ok(Some(Reply::Age(age.as_millis() as u64)));
@@ -145,10 +146,15 @@ fn check(books: &Books, request: &RunRequest) -> Result<(), Refusal> {
     flaw.map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))
 }
 
-fn read(cx: &Context, run: &RunId, slot: RunSlot) -> Result<Option<RunRecord>, Refusal> {
-    if cx.books.may_have_forgotten_run(run, slot) {
+fn check_kept(books: &Books, run: &RunId, slot: RunSlot) -> Result<(), Refusal> {
+    if books.may_have_forgotten_run(run, slot) {
         return Err(if run.name.date_ms() == 0 { Refusal::UndatedKey } else { Refusal::Expired });
     }
+    Ok(())
+}
+
+fn read(cx: &Context, run: &RunId, slot: RunSlot) -> Result<Option<RunRecord>, Refusal> {
+    check_kept(cx.books, run, slot)?;
     Ok(cx.books.run_record(run, slot, cx.archive))
 }
 
