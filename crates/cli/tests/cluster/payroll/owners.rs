@@ -192,6 +192,22 @@ async fn a_tied_token_notices_a_row_under_each_payer_that_its_run_has_had() {
     assert_eq!(finals(&bureau.0, 1).await, [60]);
 }
 
+/// Bug 623, which is open.
+#[tokio::test]
+#[should_panic(expected = "it is not compared again")]
+async fn a_row_that_a_tied_token_has_recorded_is_compared_again_for_a_wider_one() {
+    let bureau = Bureau::new().await;
+    let (row, tied) = ("90,900001,30\n", bureau.tied("1,90").await);
+    bureau.pay_rows("91,900001,30\n", "--key jan --owner 1").await.says(0, "paid now: 1");
+    let flags = "--key Jan --owner 1";
+    bureau.pay_rows("90,900002,5\n", flags).await.says(0, "paid now: 1");
+    let (rows, flags) = (format!("90,900002,5\n{row}"), format!("{flags} --amend"));
+    let unfunded = format!("{rows}90,900003,5000\n");
+    bureau.pay_rows(&unfunded, &format!("{flags} {tied}")).await.says(3, "insufficient_funds");
+    bureau.pay_rows(&rows, &flags).await;
+    assert_eq!(finals(&bureau.0, 1).await, [30], "it is not compared again");
+}
+
 #[tokio::test]
 async fn a_token_that_may_not_ask_a_namesake_adds_rows_only_when_told_to() {
     let bureau = Bureau::new().await;

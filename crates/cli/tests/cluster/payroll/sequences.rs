@@ -227,7 +227,7 @@ impl Bureau {
         let earlier = HashSet::<_>::from_iter(self.paid.keys().cloned());
         for (run, report) in runs.iter().zip(&reports) {
             self.tell(run, report, count);
-            self.note_unpaid(&run.id, report);
+            self.note_unpaid(&run.id, report, by_clerk);
             for row in report.rows.iter().filter(|it| it.state == RowState::Sent(Status::Completed))
             {
                 let paid = Paid { run: run.id.clone(), row: row.payment.clone() };
@@ -261,11 +261,16 @@ impl Bureau {
         self.check_balances(&dev.client).await;
     }
 
-    fn note_unpaid(&mut self, run: &RunId, report: &Report) {
+    fn note_unpaid(&mut self, run: &RunId, report: &Report, by_clerk: bool) {
         let is_recorded = report.revision > 0
             && matches!(report.stop, None | Some(Stop::Unfunded { .. } | Stop::Unpayable));
         for row in report.rows.iter().filter(|it| is_recorded && !it.state.is_paid()) {
             let unpaid = || Paid { run: run.clone(), row: row.payment.clone() };
+            // Bug 623, which is open: a row that the clerk has recorded is not compared again.
+            let mut hidden = self.paid.values().filter(|it| it.row.id.wallet == self.payers[2]);
+            if by_clerk && hidden.any(|it| is_alike(&it.row, &row.payment)) {
+                self.leaves.insert((run.clone(), row.payment.payee(), row.payment.amount));
+            }
             self.recorded.push(unpaid());
             if matches!(row.state, RowState::Sent(_)) {
                 self.bounced.insert(row.payment.id.clone(), unpaid());
