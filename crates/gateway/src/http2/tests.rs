@@ -225,6 +225,15 @@ async fn a_connection_that_stalls_after_its_preface_is_closed() {
     timeout(IDLE_TIME_MAX + 2 * SECOND, serving).await.unwrap().unwrap();
 }
 
+/// Bug 635.
+#[tokio::test(start_paused = true)]
+async fn a_late_first_byte_gives_a_head_no_more_time() {
+    let (mut pipe, _, serving) = Gateway::new(CONNECTIONS_MAX).accept();
+    sleep(IDLE_TIME_MAX - 10 * SECOND).await;
+    pipe.write_all(b"G").await.unwrap();
+    timeout(12 * SECOND, serving).await.unwrap().unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_busy_connection_of_http1_is_not_taken_for_idle() {
     let (mut pipe, _, _serving) = Gateway::new(CONNECTIONS_MAX).accept();
