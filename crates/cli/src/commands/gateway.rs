@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tollgate_local::read_cluster;
-use tollgate_wire::{Cluster, tcp, tls::CompanyCertificate};
+use tollgate_wire::{Cluster, cores, tcp, tls::CompanyCertificate};
 
 use crate::{exit::Exit, logging::Logging, signals};
 
@@ -42,7 +42,7 @@ pub struct Args {
     /// Agree to run without TLS and tokens
     #[arg(long)]
     insecure: bool,
-    /// How many cores it may use [default: 2 on a machine of 8 or more, and otherwise 1]
+    /// How many cores it may use [default: 3 on a machine of 16 or more, 2 on one of 8, and otherwise 1]
     #[arg(long, env = "TOLLGATE_GATEWAY_THREADS", default_value_t = usual_threads())]
     #[arg(hide_default_value = true, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
@@ -83,12 +83,18 @@ impl CompanyFiles {
 
 /// Each thread has connections to the leaders, so more threads mean smaller packets for them to read.
 fn usual_threads() -> u16 {
-    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8) { 2 } else { 1 }
+    match std::thread::available_parallelism().map_or(1, usize::from) {
+        16.. => 3,
+        8.. => 2,
+        _ => 1,
+    }
 }
 
 pub async fn run(args: Args) -> Result<Exit> {
     let Args { machine: name, connections_max, secrets, insecure, dev_control, .. } = args;
     args.logging.start();
+    // Its other threads inherit this.
+    cores::undisturbed().inspect(|it| cores::keep_to(it));
     let stop = signals::stop()?;
     let cluster = read_cluster(&args.cluster)?;
     let machine = cluster.machine(&name).with_context(|| format!("there is no machine {name}"))?;
