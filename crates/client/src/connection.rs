@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
     task::{Context, Poll, ready},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use tollgate_ledger::{Version, Versions};
@@ -96,7 +96,7 @@ struct Spare {
 
 impl Connection {
     /// It takes streams and calls at once, and opens as it is polled.
-    pub fn new(now: Instant, dialer: &Arc<Dialer>, target: &Target, write_gap: Duration) -> Self {
+    pub fn new(now: Instant, dialer: &Arc<Dialer>, target: &Target, spacing: Spacing) -> Self {
         let name = Uuid::new_v4().as_u128();
         Self {
             dialer: dialer.clone(),
@@ -110,7 +110,7 @@ impl Connection {
             streams: BTreeMap::new(),
             last_stream: 0,
             backlogged: VecDeque::new(),
-            spacing: Spacing::new(write_gap),
+            spacing,
             turns: Turns::default(),
             spare: None,
             spare_tried_at: None,
@@ -276,6 +276,10 @@ impl Connection {
         if self.accepted.is_none() {
             (self.accepted, self.newest) = pop_welcome(&mut self.main.input)?.unzip();
             let Some(accepted) = self.accepted else { return Poll::Ready(Ok(())) };
+            // Where each replica is a process, there are too many to be woken more often.
+            if accepted.shared.is_some() && self.main.is_nearby() {
+                self.spacing.note_nearby();
+            }
             take(self.dialled, Incoming::Welcome(accepted.epoch));
         }
         let doublings = self.accepted.map(|it| Cluster::doublings_in(it.epoch));

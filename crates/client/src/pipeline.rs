@@ -100,7 +100,7 @@ impl Pipeline {
             standings: Arc::new(Standings::new()),
             shards: Vec::new(),
             to_poll: Agenda::default(),
-            pool: Pool::new(&dialer, &cluster, options.write_gap),
+            pool: Pool::new(&dialer, &cluster, options),
             dialer,
             cluster,
             hurries_funds: true,
@@ -275,7 +275,7 @@ impl Pipeline {
         }
         let before = mem::replace(&mut self.cluster, self.dialer.cluster());
         if !self.pool.is_for(&self.cluster) {
-            self.pool = Pool::new(&self.dialer, &self.cluster, self.options.write_gap);
+            self.pool = Pool::new(&self.dialer, &self.cluster, &self.options);
             self.make_shards(now);
             return self.shards.iter_mut().for_each(|shard| shard.as_mut().await_first_leader(now));
         }

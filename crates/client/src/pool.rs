@@ -30,10 +30,12 @@ use tollgate_wire::{Call, Cluster, LoopId, Node, Refusal, Response, frame::Strea
 
 use self::trunks::{TRUNK, Trunk};
 use crate::{
+    Options,
     agenda::Agenda,
     connection::{Connection, Incoming},
     dial::{Dialer, Target},
     router::{Loss, SILENCE_MAX},
+    spacing::Spacing,
 };
 
 /// The most reads from one connection in a turn, so that writing gets its turn too.
@@ -50,6 +52,7 @@ pub(crate) struct Pool {
     /// The first file that it went by. It takes no other that has more shards.
     founded_on: Arc<Cluster>,
     write_gap: Duration,
+    hurries_nearby: bool,
     seats: usize,
     /// By shard, and then by seat.
     streams: Vec<Stream>,
@@ -118,11 +121,12 @@ impl Wake for ConnectionWaker {
 }
 
 impl Pool {
-    pub fn new(dialer: &Arc<Dialer>, cluster: &Arc<Cluster>, write_gap: Duration) -> Self {
+    pub fn new(dialer: &Arc<Dialer>, cluster: &Arc<Cluster>, options: &Options) -> Self {
         Self {
             dialer: dialer.clone(),
             founded_on: cluster.clone(),
-            write_gap,
+            write_gap: options.write_gap,
+            hurries_nearby: options.hurries_nearby,
             seats: cluster.seat_count().into(),
             streams: cluster.nodes().map(|_| Stream::Closed).collect(),
             lost: Vec::new(),
@@ -392,7 +396,8 @@ impl Pool {
 
     fn dial(&mut self, now: Instant, machine: usize, target: &Target) -> Key {
         let key = self.connections.vacant_key();
-        let connection = Connection::new(now, &self.dialer, target, self.write_gap);
+        let spacing = Spacing::new(self.write_gap).hurrying_nearby(self.hurries_nearby);
+        let connection = Connection::new(now, &self.dialer, target, spacing);
         let waker = Waker::from(Arc::new(ConnectionWaker(key, self.woken.clone())));
         self.machines[machine].connections.push(key);
         self.to_write.mark_ready(key);

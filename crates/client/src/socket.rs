@@ -65,6 +65,13 @@ impl Socket {
         tollgate_wire::tcp::queueing(stream.tcp())
     }
 
+    /// Whether its other end is on this machine.
+    pub fn is_nearby(&self) -> bool {
+        let SocketIo::Open(stream) = &self.socket else { return false };
+        let ends = stream.tcp().local_addr().ok().zip(stream.tcp().peer_addr().ok());
+        ends.is_some_and(|(ours, theirs)| ours.ip() == theirs.ip() || theirs.ip().is_loopback())
+    }
+
     /// Reads once.
     pub fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Loss>> {
         let mut space = [MaybeUninit::uninit(); READ_BYTES];

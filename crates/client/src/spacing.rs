@@ -12,6 +12,8 @@ use tollgate_wire::{queueing::QueueWatch, tcp};
 /// How many unanswered writes are a crowd, and the least time between two writes then. A distant server gets more.
 const CROWD: usize = 3;
 const CROWDED_GAP: Duration = Duration::from_micros(500);
+/// The same for a client that [hurries nearby servers](crate::Options::hurries_nearby).
+const NEARBY_GAP: Duration = Duration::from_micros(100);
 
 /// How much one slow answer can raise the estimate of the round trip, and how long one is waited for.
 const RISE_MAX: Duration = Duration::from_millis(2);
@@ -24,6 +26,8 @@ const BUSY_SPAN: Duration = Duration::from_millis(250);
 /// The writes of one connection, which are numbered from 1.
 pub(crate) struct Spacing {
     gap_min: Duration,
+    crowded_gap: Duration,
+    hurries_nearby: bool,
     /// Whether a request waits for the next write.
     is_queued: bool,
     /// The last write, and the last that is known to have been read.
@@ -53,6 +57,8 @@ impl Spacing {
     pub fn new(gap_min: Duration) -> Self {
         Self {
             gap_min,
+            crowded_gap: CROWDED_GAP,
+            hurries_nearby: false,
             is_queued: false,
             written: 0,
             answered: 0,
@@ -61,6 +67,17 @@ impl Spacing {
             timed: None,
             quickest: Duration::ZERO,
             queues: QueueWatch::default(),
+        }
+    }
+
+    pub fn hurrying_nearby(self, hurries_nearby: bool) -> Self {
+        Self { hurries_nearby, ..self }
+    }
+
+    /// The server is on this machine.
+    pub fn note_nearby(&mut self) {
+        if self.hurries_nearby {
+            self.crowded_gap = NEARBY_GAP;
         }
     }
 
@@ -138,7 +155,8 @@ impl Spacing {
     pub fn held_among(&self, now: Instant, unanswered: u64) -> Option<Instant> {
         let is_crowded = unanswered >= CROWD as u64;
         // Every second write goes by the spare.
-        let crowded_gap = CROWDED_GAP.max(tcp::write_gap(self.quickest) / 2).max(self.queues.gap());
+        let crowded_gap =
+            self.crowded_gap.max(tcp::write_gap(self.quickest) / 2).max(self.queues.gap());
         let gap = if is_crowded { self.gap_min.max(crowded_gap) } else { self.gap_min };
         self.written_at.map(|at| at + gap).filter(|&due| self.is_queued && now < due)
     }
@@ -162,6 +180,24 @@ mod tests {
         assert_eq!(spacing.held_until(now + CROWDED_GAP), None);
         spacing.note_answered(&stream, 1);
         assert_eq!(spacing.held_until(now), None);
+    }
+
+    #[test]
+    fn the_gap_is_shorter_only_if_the_server_is_nearby_and_the_client_hurries() {
+        let gap = |(hurries, is_nearby)| {
+            let (now, mut stream) = (Instant::now(), RecentWrites::default());
+            let mut spacing = Spacing::new(Duration::ZERO).hurrying_nearby(hurries);
+            if is_nearby {
+                spacing.note_nearby();
+            }
+            for request in 0..=CROWD as u64 {
+                spacing.note_written(now);
+                spacing.note_queued(&mut stream, request);
+            }
+            spacing.held_until(now).unwrap() - now
+        };
+        let gaps = [(true, true), (true, false), (false, true)].map(gap);
+        assert_eq!(gaps, [NEARBY_GAP, CROWDED_GAP, CROWDED_GAP]);
     }
 
     #[test]

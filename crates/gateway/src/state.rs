@@ -73,6 +73,7 @@ impl Shared {
             ca_file: certificates.as_ref().map(|it| it.ca.clone()),
             deadline: DEADLINE,
             circuit_breaker: true,
+            hurries_nearby: true,
             // It follows a transfer only so that a revert is committed and told.
             follow_until: Tier::Fast,
             ..Default::default()
