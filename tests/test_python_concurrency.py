@@ -196,9 +196,12 @@ def test_a_call_by_the_combiner_itself_does_not_wait_for_it(gateway, combining, 
 
     def interrupted(*args):
         monkeypatch.setattr(_direct.DirectRoute, "_encode", encode)
+        monkeypatch.setattr(_combiner, "_IDLE_S", 0.01)
         inner.append((threading.current_thread().name, pay(ledger, "inner").key))
         return encode(*args)
 
+    # A combiner that idles out before it is given the call hands it back untouched.
+    monkeypatch.setattr(_combiner, "_IDLE_S", PATIENCE_S)
     monkeypatch.setattr(_direct.DirectRoute, "_encode", interrupted)
     assert in_thread(lambda: pay(ledger, "outer").key) == "outer"
     assert inner == [("tollgate-combiner", "inner")]
