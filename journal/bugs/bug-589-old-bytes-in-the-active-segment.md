@@ -22,3 +22,5 @@
 **What is left** is [the same as a rollback](../no-fix.md#disks). A power cut takes back the gauge's last steps, which are up to 5 s on ext4 and 30 s on XFS. A copy that was made within that time of the cut still passes. To close that would take a second sync for each commit. So does a copy from before this release, if `--delete` removes the gauge.
 
 **Tests.** `old_bytes_in_the_active_segment_alone_show`, `so_do_those_of_a_copy_that_was_made_while_the_server_ran`, `a_gauge_that_is_behind_missing_or_new_accuses_nobody` and `nor_does_that_of_a_log_which_was_discarded`.
+
+**It broke the removal of moved replicas' folders.** The supervisor deletes only a folder whose names it knows, and did not know `synced`. CI's `a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted` showed that, and the name is now on its list.

@@ -107,8 +107,15 @@ fn is_of_archive(name: &str) -> bool {
 /// were set aside do not count. Nor do an operator's, since the folder may be a volume with other uses.
 fn is_of_sound_replica(name: &str) -> bool {
     const OF_REPLICA: [&str; 5] = ["identity", "snapshot", "archive", "staged", REPLACED_MARK];
-    const OF_SERVER: [&str; 6] =
-        ["server", "copied-log", "cluster.toml", "cluster.toml.new", "order", "order-answer"];
+    const OF_SERVER: [&str; 7] = [
+        "server",
+        "synced",
+        "copied-log",
+        "cluster.toml",
+        "cluster.toml.new",
+        "order",
+        "order-answer",
+    ];
     let is_segment = (name.trim_start_matches("spare-").strip_prefix("log-"))
         .is_some_and(|number| number.len() >= 8 && number.parse::<u64>().is_ok());
     is_segment || is_of_doubling(name) || OF_REPLICA.contains(&name) || OF_SERVER.contains(&name)
