@@ -133,6 +133,9 @@ in the repository.
 | [as-users-run-it](as-users-run-it.md) | Where the time goes at full size over HTTP, with a store and in bursts, and what stands in the way |
 | [load-generator-over-http](load-generator-over-http.md) | Why `bench` frames its requests itself, and why it does not batch more |
 | [steady-cost](steady-cost.md) | A profile-guided build takes a sixth to a quarter off the loops, and what LTO, huge pages and purging gain |
+| [bursts](bursts.md) | A checker that delays nothing, surges on hot wallets, and three throttles that honest bursts reached |
+| [cost-of-a-store](cost-of-a-store.md) | How a store's jobs reached the loops and the disk, and why background threads yield |
+| [gateway-under-load](gateway-under-load.md) | What `h2` leaves to gain, how many threads a gateway gets, and where they run |
 | [gateway-speed](gateway-speed.md) | A runtime for each thread, gathered writes and batches without a future for each row, and what each gained |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [idempotency-key](idempotency-key.md) | No money moves without exactly one key, and nothing makes a key up for the caller |
@@ -796,4 +799,12 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [615](bugs/bug-615-recovered-retry-counted-for-two-rows.md) | A recovered retry counted for two rows |
 | [616](bugs/bug-616-mistyped-owner-and-other-keys.md) | A mistyped owner pays rows again that were paid under other keys |
 | [617](bugs/bug-617-last-run-keeps-a-reused-keys-lost-payment.md) | The last run keeps a reused key's lost payment, and refuses the acknowledged one |
+| [618](bugs/bug-618-row-filed-under-its-first-payer-only.md) | A row was filed under its run's first payer only |
+| [619](bugs/bug-619-refused-question-taken-for-no-repeat.md) | A refused question was taken for "no repeat" |
+| [620](bugs/bug-620-last-run-paid-a-retried-attempt.md) | The last run paid an attempt that had been retried |
+| [621](bugs/bug-621-hidden-row-stood-in-the-way.md) | A row from a hidden payer stood in the way (partly open) |
+| [622](bugs/bug-622-namesake-without-a-hold.md) | A namesake was missed outside the payers of its holds |
+| [623](bugs/bug-623-recorded-row-not-compared-again.md) | A recorded row is not compared again (open) |
+| [624](bugs/bug-624-expired-run-called-not-found.md) | An amendment of an expiring run was told "no such transfer" |
 | [625](bugs/bug-625-sibling-taken-for-an-ancestor.md) | A webhook took a cluster that was given up for an ancestor |
+| [635](bugs/bug-635-late-first-byte-restarted-the-timer.md) | A late first byte gave a request's head a second minute |
