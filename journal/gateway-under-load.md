@@ -7,7 +7,7 @@ A payments gateway must not have an HTTP parser of our own, so the question was 
 
 ## The roofline on these libraries
 
-These are instructions for a request of the `wallet` mix over HTTP/2, in user space, counted by callgrind with the gateway near saturation. Each is one run.
+These are instructions for a request of the `wallet` mix over HTTP/2, in user space, counted by callgrind with the gateway near saturation. Each is one run. The later two were linked by themselves, without the program's cache of freed blocks.
 
 | | `e77151ae` | without `hyper` | with JSON by hand as well |
 |---|---|---|---|
