@@ -532,18 +532,21 @@ async fn stored_final(store: &Store) -> String {
     crate::backup::rows(&store.path("so-far/balances.csv"))[1]["final"].clone()
 }
 
-/// Bug 501. The survivor has the entry, since the commit needed it.
+/// Bug 626. The three that are down could go on without the entry, and the store might never hear of that.
 #[tokio::test]
-async fn a_follower_ships_a_commit_that_it_has_not_heard_of() {
-    let (store, dev, [from, to], nodes) = shard_with_store().await;
-    dev.kill(nodes[2]).await;
-    let (leader, mend) = (dev.leader(0).await.unwrap(), block(&store.path("store")));
-    dev.pay(from, to, 7, Tier::Safe).await;
+async fn a_follower_ships_no_entry_that_has_not_committed() {
+    let (store, dev) = (Store::new(), Dev::start(1, 5).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    store.catches_up_with(&dev).await;
+    let leader = dev.leader(0).await.unwrap();
+    let others = dev.cluster().nodes().filter(|&it| it != leader);
+    join_all(others.take(3).map(|it| dev.kill(it))).await;
+    let payment = dev.pay(from, to, 7, Tier::Safe);
+    assert!(tokio::time::timeout(Duration::from_secs(1), payment).await.is_err());
     dev.kill(leader).await;
-    mend();
-    until(async || stored_final(&store).await, |it| it == "7").await;
-    dev.stop().await;
-    assert_eq!(store.restore(1, "").await.finals([from, to]).await, [93, 7]);
+    sleep(Duration::from_secs(4)).await;
+    assert_eq!(stored_final(&store).await, "0");
 }
 
 /// Bug 501. The log ends long before the disaster, so its last seconds are not among those that may be lost.
