@@ -689,7 +689,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
-| [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (partly fixed) |
+| [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (open) |
 | [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
 | [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |
 | [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |

@@ -78,7 +78,7 @@ A script ran the `market` mix at 1,500/s, with groups, refunds and payments to n
 
 Since `recover` has given up the last second, one run of each of the first two rows lost 1,266 and 1,173 ms. One of the last row lost 1,026 ms, and refunded one completed payment, made just as the shard died.
 
-**The salvage.** Only leaders shipped at first, so a shard without a majority lacked its last second for as long as it had none. Two completed payments came back `refunded`, because their payees' openings were in that second. Now a follower that has had no leader for a second ships what it has applied, as one object, if that continues the store's log. Its folder is named by its last index, so two followers never write different histories under one name. That left the commits that no survivor knew to be committed, here the last 20 to 50 ms, which [it now ships in doubt](bugs/bug-501-last-commits-without-a-majority.md) if it has them. If another shard has witnessed one of those, the cut goes back to it on all shards, `restore` warns, and `recover` brings back the rest.
+**The salvage.** Only leaders shipped at first, so a shard without a majority lacked its last second for as long as it had none. Two completed payments came back `refunded`, because their payees' openings were in that second. Now a follower that has had no leader for a second ships what it has applied, as one object, if that continues the store's log. Its folder is named by its last index, so two followers never write different histories under one name. What is left are [the commits that no survivor knew to be committed](bugs/bug-501-last-commits-without-a-majority.md), here the last 20 to 50 ms. If another shard has witnessed one of those, the cut goes back to it on all shards, `restore` warns, and `recover` brings back the rest.
 
 ## How the next step fits
 

@@ -10,7 +10,7 @@
 2. Refunds that only their payees have recorded. A recorded refund's tally may count them already.
 3. The lanes, up to a store's last 2.5 s. A payer who is short once no money moves is lent what it lacks.
 4. Other payments that only their payees have recorded, debits without an end, and then the ends of the holds that those capture.
-5. The last 2.5 s, without the outcomes that would need a guess or a loan, and the closings.
+5. The last 2.5 s, without the outcomes that would need a loan, and the closings.
 
 | Option | Why not, or why |
 |---|---|

@@ -1,4 +1,4 @@
-# Bug 501: a restore lacked the last commits of a shard that had lost its majority (partly fixed)
+# Bug 501: a restore lacked the last commits of a shard that had lost its majority (open)
 
 **Found by** an independent tester (a model).
 
@@ -9,7 +9,7 @@
 1. A follower that was left alone shipped only what it had applied. A leader answers its clients before its followers hear of the commit.
 2. `recover` leaves out debits with no end from the last 2.5 s of a store, since a disaster may cost that much. But if all shards have lost their majorities, the store ends long before the disaster.
 
-**Fix.**
+**What was tried,** and taken out again.
 
 1. The follower also ships the entries that it holds and has not applied, in a folder that ends in `-in-doubt`. No leader builds on those. A restore reads them only if they go on from the end of the log, and no shard has recorded a later term of that shard. The follower could then have been elected, and have committed them all.
 2. If the store's log ends with what such a follower has shipped, nothing counts as recent. An ordinary `recover` then exits with 3 for those debits, and the last run applies them.
@@ -22,11 +22,11 @@ Six shards on three machines took about 500 fast payments a second, in a develop
 | with the first fix | 12 | 0 to 6. In the eight trials that checked, `recover` had named each as left out |
 | with both | 6 | none |
 
-**Cost.** One more object when a shard is without a leader for a second, and one more listing of each shard in a restore. A payment that got no answer may be restored as made. If the shard has gone on without it while none of its leaders could write, it may even have been answered as reverted.
+**Why it was taken out.** The first part restored entries that had never committed, and `recover` then refused the true export ([bug 626](bug-626-an-entry-in-doubt-was-restored.md)). That is worse than this bug. It is kept as [a patch](../patches/entries-in-doubt.patch). The second part put wallets into debt ([bug 627](bug-627-628-what-is-recent.md)), and now decides only the exit code. The last run applies a recent debit without it.
 
 **What is left.**
 
+- A commit that a survivor holds, and has not heard of. One follower's copy does not prove a commit. In a shard of three, it does so together with its leader's, but only if the leader had synced the entry too, and the follower does not know that.
 - **No fix** for a commit that no survivor has received. The slower followers get entries every `lazy_feed_ms`, and one that is down gets none. Only a store that is written before each answer would have it.
-- A leader that survives ships its commits as before, and leaves no sign of having stood still. If no follower has anything to add, its last debits with no end are still left out as recent. `recover` names them.
 
-**Tests.** `a_follower_ships_a_commit_that_it_has_not_heard_of`, `entries_in_doubt_count_until_the_shard_has_gone_on_without_them` and `the_last_debit_of_a_cluster_that_has_stood_still_is_not_left_out_as_recent`. `a_commit_that_only_the_dead_have_reaches_the_store` is expected to fail.
+**Tests.** `the_last_debit_of_a_cluster_that_has_stood_still_is_not_left_out_as_recent`. `a_commit_that_only_the_dead_have_reaches_the_store` is expected to fail. The other case is a race with the leader's next message, so it has no test of its own.

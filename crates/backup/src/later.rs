@@ -29,8 +29,10 @@ type Sink<'a> = &'a (dyn Fn(ShardId, u64, Event) -> Result<()> + Sync);
 pub struct Later {
     /// For a chosen moment: the later steps of the transfers that were in escrow then.
     pub escrow_steps: Vec<Fact>,
-    /// The end of the latest shard's log, if that is when the disaster came.
+    /// The end of the latest shard's log.
     pub end_ms: Option<u64>,
+    /// Whether a follower has outlived that without a leader.
+    pub has_stood_still: bool,
     /// The rows that the restored cluster has paid and has no record of, each after its hold.
     pub unrecorded: Vec<(Transfer, Transfer)>,
     /// The wallets' versions at the end of the log, unless a moment was chosen.
@@ -130,8 +132,8 @@ fn read(
         }
     }
     let (escrow_steps, has_ended) = escrow.finish();
-    let end_ms = Some(ends.newest_ms).filter(|_| !ends.has_stood_still);
-    Ok((Later { escrow_steps, end_ms, unrecorded, versions }, has_ended))
+    let (end_ms, has_stood_still) = (Some(ends.newest_ms), ends.has_stood_still);
+    Ok((Later { escrow_steps, end_ms, has_stood_still, unrecorded, versions }, has_ended))
 }
 
 /// What the shards' replays have given.

@@ -176,7 +176,7 @@ impl Books {
                 Some(fit) => fit,
                 None if !may_apply => refused("the restored cluster should have it, and does not"),
                 None => {
-                    if funding == Funding::Loan {
+                    if funding == Funding::Loan || books.has_begun_last_run() {
                         books.end_local_legs(&mut outcome);
                     }
                     match books.recover_one(&outcome, &mut funding, archive) {

@@ -83,9 +83,10 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
     let mut lanes = Line::of_lanes(plan);
     if mode == Mode::PastGaps {
         driver.pass_gaps(&mut lanes).await?;
+        driver.apply_recent(&mut lanes).await?;
+    } else {
+        driver.drive(&mut lanes, Rule::Exact).await?;
     }
-    let rule = if mode == Mode::PastGaps { Rule::Skipping } else { Rule::Exact };
-    driver.drive(&mut lanes, rule).await?;
     driver.await_escrow().await?;
     driver.close_wallets(&mut lanes).await?;
     driver.raise_versions().await?;
@@ -160,6 +161,49 @@ impl<S: Shards> Driver<'_, S> {
         self.await_escrow().await
     }
 
+    /// Applies all that is recent and has its money. A log also ends when its shard stops, so nothing says that these
+    /// are from the last moment before the disaster. But they may be, so nobody is put into debt for them.
+    async fn apply_recent(&mut self, lanes: &mut [Line<'_>]) -> Result<()> {
+        self.drive(lanes, Rule::Skipping).await?;
+        for mut item in take(&mut self.loose).into_items(self.plan) {
+            if item.is_refund() {
+                // The tally of a recorded refund may have counted it.
+                self.loose.add(&item);
+            } else {
+                self.guess_ends(&mut item);
+                self.late.push(item);
+            }
+        }
+        // Each may bring the money that another lacks.
+        loop {
+            let mut late = take(&mut self.late);
+            let tried = late.len();
+            late.sort_by_key(|it| it.ended_holds().next().is_some());
+            self.drive(&mut Line::of_items(self.plan, late), Rule::Skipping).await?;
+            self.await_escrow().await?;
+            if self.late.is_empty() || self.late.len() == tried {
+                take(&mut self.late).iter().for_each(|it| self.leave_out_recent(it));
+                return Ok(());
+            }
+        }
+    }
+
+    /// Keeps a recent outcome that does not fit for another try, unless later ones would have to follow it.
+    fn put_off(&mut self, item: Item) {
+        if item.is_refund() || item.parts().any(|(_, step)| matches!(step, Step::Held(_))) {
+            self.leave_out_recent(&item);
+        } else {
+            self.late.push(item);
+        }
+    }
+
+    fn leave_out_recent(&mut self, item: &Item) {
+        for (part, _) in item.parts() {
+            self.report.guessed.remove(&part.part_id().to_string());
+        }
+        self.report.leave_out(item, true);
+    }
+
     fn take_old_loose(&mut self) -> Vec<Item> {
         let items = take(&mut self.loose).into_items(self.plan);
         let (recent, old): (Vec<_>, _) = items.into_iter().partition(|it| self.is_recent(it));
@@ -171,7 +215,7 @@ impl<S: Shards> Driver<'_, S> {
         item.at_ms > self.plan.input.recent_after_ms
     }
 
-    /// The last run's way with an entry that is not recent. It gives the outcome if that is to be applied in its turn.
+    /// The last run's way with an entry. It gives the outcome if that is to be applied in its turn.
     fn pass(&mut self, entry: Entry) -> Option<Item> {
         let mut item = match entry {
             Entry::Outcome(item) => item,

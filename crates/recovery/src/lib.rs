@@ -9,7 +9,7 @@
 //!
 //! **The last run** passes all of those. It lends to a payer whose funding is lost, and guesses the ends that nobody
 //! has recorded. That cannot be taken back, so the shards then refuse other input. In the [recent](Input::recent_after_ms)
-//! end of a store, where every disaster leaves such flaws, it leaves out what would need either.
+//! end of a store, where every disaster leaves such flaws, it leaves out what would need a loan.
 //!
 //! The events are read twice, so memory does not grow with their number: once for a [`Plan`], which learns how each
 //! payment has ended, and once by [`recover`], which keeps no record of its progress. Each shard says what it has.

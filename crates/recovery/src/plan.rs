@@ -133,11 +133,11 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
-    /// The IDs of the payments that are known only by their ends and are not recent, if a lane has another payment
+    /// The IDs of the payments that are known only by their ends, if a lane has another payment
     /// under the same ID. That shard has lost commits, and its key has paid again. It reads the input once more.
     pub(crate) fn reused_ids(&self) -> Result<HashSet<TransferId>> {
         let mut lost = HashMap::<_, Vec<_>>::default();
-        for story in self.stories.undebited().filter(|it| it.at_ms <= self.input.recent_after_ms) {
+        for story in self.stories.undebited() {
             lost.entry(&story.part.id).or_default().push(&story.part);
         }
         let mut reused = HashSet::default();

@@ -52,6 +52,11 @@ impl Report {
         self.left_out_old > 0 || self.stops.iter().any(|it| !it.is_recent)
     }
 
+    /// Counts all that an ordinary run has left out as old, since the disaster may have come long after it.
+    pub fn count_as_old(&mut self) {
+        self.left_out_old += std::mem::take(&mut self.left_out_recent);
+    }
+
     pub(crate) fn leave_out(&mut self, item: &Item, is_recent: bool) {
         if is_recent || self.left_out_old < OLD_NAMED_MAX {
             self.left_out.push(LeftOut { name: item.name(), at_ms: item.at_ms });

@@ -25,8 +25,6 @@ use crate::{
 const LOGS_PER_FOLDER: u64 = 1_000;
 /// A restore compares so many of the latest writers, in case the shard has had two histories.
 pub const WRITERS_COMPARED: usize = 8;
-/// Ends the name of a writer [in doubt](Writer::is_in_doubt).
-const IN_DOUBT: &str = "-in-doubt";
 /// Stands for the key of a cluster that has none.
 pub const PLAIN: &str = "plain";
 
@@ -65,7 +63,7 @@ pub fn parse_shard_folder(name: &str) -> Option<u16> {
 
 /// The folder that one leader writes its log to. Its number is above all that the leader has found there, and
 /// no lower than its term unless `fc1cbfc0` wrote it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Writer {
     pub number: u64,
     pub term: u64,
@@ -74,44 +72,26 @@ pub struct Writer {
     /// the highest number that it has found, so it never comes after a later leader's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub salvage: Option<u64>,
-    /// Whether that follower has not heard that these entries have committed. Only a restore reads them, and only if
-    /// the shard has not gone on. No other object rests on them, and `fc1cbfc0` does not list them.
-    #[serde(skip)]
-    pub is_in_doubt: bool,
 }
 
 impl Writer {
     pub fn name(self) -> String {
         let salvage = self.salvage.map(|index| format!(".{index}")).unwrap_or_default();
-        let doubt = if self.is_in_doubt { IN_DOUBT } else { "" };
-        format!("{:06}-{}-{:016x}{salvage}{doubt}", self.number, self.term, self.nonce)
+        format!("{:06}-{}-{:016x}{salvage}", self.number, self.term, self.nonce)
     }
 
     fn parse(name: &str) -> Option<Self> {
-        let (is_in_doubt, name) = (name.ends_with(IN_DOUBT), name.trim_end_matches(IN_DOUBT));
         let (name, salvage) = name.split_once('.').map_or((name, None), |it| (it.0, Some(it.1)));
         let salvage = salvage.map(str::parse).transpose().ok()?;
         let [number, term, nonce] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         let nonce = u64::from_str_radix(nonce, 16).ok()?;
-        Some(Self {
-            number: number.parse().ok()?,
-            term: term.parse().ok()?,
-            nonce,
-            salvage,
-            is_in_doubt,
-        })
+        Some(Self { number: number.parse().ok()?, term: term.parse().ok()?, nonce, salvage })
     }
 
-    /// Those of a shard's whose entries are in doubt, or else all the others.
-    pub async fn find(shard: &Bucket, is_in_doubt: bool) -> Result<Vec<Self>> {
-        let names = shard.list("log").await?;
-        let all = names.iter().filter_map(|it| Self::parse(it));
-        Ok(all.filter(|it| it.is_in_doubt == is_in_doubt).collect())
-    }
-
-    /// All of a shard's that have committed entries, in order, without a last salvage that its leader has overtaken.
+    /// All of a shard's, in order, without a last salvage that its leader has overtaken.
     pub async fn list(shard: &Bucket) -> Result<Vec<Self>> {
-        let mut all = Self::find(shard, false).await?;
+        let mut all =
+            Vec::from_iter(shard.list("log").await?.iter().filter_map(|it| Self::parse(it)));
         all.sort_unstable();
         // The follower may only have been cut off.
         if let Some(&last @ Self { salvage: Some(index), .. }) = all.last()
@@ -397,7 +377,7 @@ mod tests {
     async fn the_end_of_a_log_is_found_although_a_listing_lags() {
         use crate::bucket::fake::{Fake, Weather};
         let (store, writer) =
-            (Fake::new(0), Writer { number: 0, term: 1, nonce: 1, ..Writer::default() });
+            (Fake::new(0), Writer { number: 0, term: 1, nonce: 1, salvage: None });
         let bucket = Bucket::open(&store.url, crate::Lane::Log).unwrap();
         assert_eq!(writer.last(&bucket).await.unwrap(), None);
         for name in (0..40).map(|number| LogName { writer, number }) {
@@ -413,7 +393,7 @@ mod tests {
     async fn more_doublings_make_a_far_store_no_slower_to_search() {
         use crate::bucket::fake::{Fake, Weather};
         let (store, writer) =
-            (Fake::new(0), Writer { number: 0, term: 1, nonce: 1, ..Writer::default() });
+            (Fake::new(0), Writer { number: 0, term: 1, nonce: 1, salvage: None });
         let (cluster, name) =
             (Bucket::open(&store.url, crate::Lane::Log).unwrap(), LogName { writer, number: 0 });
         open_shard(&cluster, (0, 1), &[]).put(&name.path(), "x".into()).await.unwrap();

@@ -11,8 +11,7 @@
 //! what a restore would read, and its retention forgets only the history that it has read back.
 //!
 //! No two leaders write the same name with different contents, and all they write is committed. So there
-//! are no locks and no conditional writes, and a leader that has been deposed does no harm. Only a follower
-//! that is left without a leader ships entries that may not have committed, under names that say so.
+//! are no locks and no conditional writes, and a leader that has been deposed does no harm.
 
 mod bucket;
 mod history;

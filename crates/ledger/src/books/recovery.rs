@@ -42,6 +42,11 @@ impl Books {
         self.front.overrides.insert(Self::RECOVERING.into(), 1);
     }
 
+    /// Whether they are bound to the input of a [last run](Recovered::LastRun).
+    pub(crate) fn has_begun_last_run(&self) -> bool {
+        self.front.overrides.contains_key(Self::LAST_RUN)
+    }
+
     /// Marks them so, notes where their backup ends, and puts their escrow [in doubt](Receipt::is_in_doubt).
     /// A backup from the middle of a recovery keeps its note, because its later events are not the lost cluster's.
     pub fn await_outcomes(&mut self) {

@@ -23,7 +23,7 @@ pub(super) enum Rule {
     Exact,
     /// The outcome is sent again with [`Recovered::Lending`]. If even that is refused, it is named and dropped.
     Lenient,
-    /// The outcome is left out, as is one without an end. That only leaves its payer more for those that follow.
+    /// The outcome is put off. That only leaves its payer more for those that follow.
     Skipping,
 }
 
@@ -215,15 +215,11 @@ impl<S: Shards> Driver<'_, S> {
             let is_due = match rule {
                 Rule::Exact => matches!(next, Entry::Outcome(it) if !it.is_endless()),
                 Rule::Lenient => !source.is_recent(number, is_gap),
-                Rule::Skipping => matches!(next, Entry::Outcome(_)),
+                Rule::Skipping => true,
             };
             let item = match source.lane.next_if(|_| is_due && (has_begun || is_gap))? {
                 None => break,
-                Some(Entry::Outcome(item)) if rule == Rule::Skipping && item.is_endless() => {
-                    self.report.leave_out(&item, true);
-                    None
-                }
-                Some(Entry::Outcome(item)) if rule != Rule::Lenient => Some(item),
+                Some(Entry::Outcome(item)) if rule == Rule::Exact => Some(item),
                 Some(entry) => self.pass(entry),
             };
             if let Some(mut item) = item {
@@ -275,7 +271,7 @@ impl<S: Shards> Driver<'_, S> {
                 let item = line.items.pop_front().expect("it was sent");
                 (line.misfit, has_changed) = (None, true);
                 if is_misfit && rule == Rule::Skipping {
-                    self.report.leave_out(&item, true);
+                    self.put_off(item);
                     break;
                 }
                 was_last_try &= rule == Rule::Lenient;

@@ -96,6 +96,13 @@ impl Given {
         })
     }
 
+    /// Whether a wallet has had an overdraft or a forced payment.
+    fn lets_owe(&self, history: &History, id: WalletId) -> bool {
+        let books = &home(&history.truth, id).books;
+        self.steps().any(|(it, ..)| it.id.wallet == id && it.is_forced())
+            || books.wallet(id).is_some_and(|it| books.may_have_owed(id, it))
+    }
+
     fn plan(&self, restored: &Restored) -> Plan<'_> {
         let input = Input {
             events: self,
@@ -257,6 +264,33 @@ fn the_last_run_applies_the_recent_outcomes_that_lack_nothing() {
     });
 }
 
+/// Bugs 627 and 628. The shards may have stopped long before the disaster, or with it, and the store looks the same.
+#[test]
+fn the_last_run_applies_each_recent_payment_that_has_its_money_and_lends_to_none() {
+    for_each_seed(|seed, rng| {
+        let history = History::new(rng, false);
+        let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
+        let report = given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+        for &(id, _) in &report.debts {
+            assert!(given.lets_owe(&history, id), "wallet {id} is in debt: {report:?}");
+        }
+        let is_plain = |it: &Transfer| {
+            (it.leg().is_none() && it.membership().is_none())
+                && (it.refund_of().is_none() && it.capture().is_none())
+        };
+        for (part, step, _) in given.steps().filter(|it| is_plain(it.0)) {
+            let is_paid = matches!(step, Step::Completed | Step::Debited(_) | Step::Credited);
+            if is_paid && status(&restored.shards, &part.part_id()).is_none() {
+                let (id, books) = (part.id.wallet, &home(&restored.shards, part.id.wallet).books);
+                let Some(wallet) = books.wallet(id) else { continue };
+                let held = books.holds_of(id, None).map(|it| i128::from(it.remaining.0));
+                let free = i128::from(books.final_balance(id, wallet).0) - held.sum::<i128>();
+                assert!(free < part.amount.0.into(), "{part:?} is left out: {report:?}");
+            }
+        }
+    });
+}
+
 #[test]
 fn the_last_run_loses_no_old_outcome_that_is_recorded_and_names_what_it_guesses() {
     for_each_seed(|seed, rng| {
@@ -321,10 +355,7 @@ fn the_last_run_loses_no_old_outcome_that_is_recorded_and_names_what_it_guesses(
         for id in wallets() {
             let books = &home(ours, id).books;
             let Some(wallet) = books.wallet(id) else { continue };
-            let is_forced = |(it, ..): (&Transfer, _, _)| it.id.wallet == id && it.is_forced();
-            let true_books = &home(truth, id).books;
-            let may_owe = given.steps().any(is_forced)
-                || true_books.wallet(id).is_some_and(|it| true_books.may_have_owed(id, it));
+            let may_owe = given.lets_owe(&history, id);
             let is_named = report.debts.iter().any(|it| it.0 == id);
             assert!(books.final_balance(id, wallet).0 >= 0 || may_owe || is_named, "wallet {id}");
         }

@@ -52,8 +52,7 @@ pub struct Moment {
     pub whole_ms: u64,
     /// The latest time that any shard has told of.
     pub newest_ms: u64,
-    /// Whether a follower has outlived that time without a leader. The logs then end because the shards had lost their
-    /// majorities, and the disaster may have come much later.
+    /// Whether a follower has outlived that time without a leader. The disaster may then have come much later.
     pub has_stood_still: bool,
     places: Vec<Place>,
 }
@@ -124,7 +123,7 @@ impl Source {
     pub fn moment(&self, at_ms: Option<u64>) -> Result<Moment> {
         block_on(async {
             let until_ms = at_ms.unwrap_or(u64::MAX);
-            let ends = self.log_ends(until_ms).await?;
+            let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
             let mut at_ms = at_ms.or(ends.iter().map(settled_ms).min()).unwrap_or(0);
             loop {
                 let mut places = self.cut(&ends, at_ms).await?;
@@ -145,7 +144,7 @@ impl Source {
     /// from which on a transfer may be in one shard's log, and not yet in another's.
     pub fn ends(&self, until_ms: u64) -> Result<Moment> {
         block_on(async {
-            let ends = self.log_ends(until_ms).await?;
+            let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
             let newest_ms = newest_ms(&ends);
             let is_busy =
                 |it: &&End| !it.header.is_idle && newest_ms - it.header.last_ms <= STALE_MS;
@@ -166,17 +165,6 @@ impl Source {
     ) -> Result<Replayed> {
         let place = &moment.places[usize::from(shard)];
         block_on(replay::run(&self.shards[usize::from(shard)], place, needed_after, scratch))
-    }
-
-    /// The end of each shard's log, with what its followers had as it lost its majority.
-    async fn log_ends(&self, until_ms: u64) -> Result<Vec<End>> {
-        let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
-        let latest_term = |shard: usize| {
-            let commits = ends.iter().filter_map(|it| it.header.witnessed.get(shard));
-            commits.map(|&(term, _)| term).max().unwrap_or(0)
-        };
-        let later = self.each(|it, shard| shard.end_in_doubt(&ends[it], latest_term(it))).await?;
-        Ok(later.into_iter().zip(ends).map(|(later, end)| later.unwrap_or(end)).collect())
     }
 
     async fn cut(&self, ends: &[End], at_ms: u64) -> Result<Vec<Place>> {

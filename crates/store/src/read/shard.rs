@@ -81,24 +81,6 @@ impl Shard {
         Ok(end)
     }
 
-    /// The object with the most that a follower has shipped in doubt after `end`, if there is one. That follower could
-    /// have been elected and have committed it all, unless the shard has gone on in `latest_term`.
-    pub async fn end_in_doubt(&self, end: &End, latest_term: u64) -> Result<Option<End>> {
-        let (last, mut writers) = (end.header.last, Writer::find(&self.bucket, true).await?);
-        writers.retain(|it| it.term >= latest_term.max(last.term) && it.salvage > Some(last.index));
-        writers.sort_by_key(|it| (it.term, it.salvage));
-        let is_ours = |it: Writer| (it.term, it.nonce) == (last.term, last.nonce);
-        for name in writers.into_iter().rev().map(|writer| LogName { writer, number: 0 }) {
-            if let Some(Object { header, .. }) = unless_unsound(self.read(name).await)?
-                && !header.footing.bases.is_empty()
-                && (is_ours(name.writer) || header.previous == Some(end.name))
-            {
-                return Ok(Some(End { name, header }));
-            }
-        }
-        Ok(None)
-    }
-
     async fn end_of(&self, writer: Writer, until_ms: u64) -> Result<Option<End>> {
         let Some(last) = writer.last(&self.bucket).await? else { return Ok(None) };
         let error = match self.read(last).await {

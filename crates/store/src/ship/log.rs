@@ -44,8 +44,6 @@ pub struct Job {
     pub led: Position,
     /// The index of the first.
     pub led_index: u64,
-    /// In a salvage: the entries that the follower holds, and has not applied.
-    pub unapplied: Option<Item>,
     /// The terms and nonces of the last leaders before it.
     pub earlier_leaders: Vec<(u64, Nonce)>,
     /// Whether the leader with this term and nonce is of another history, as that of a copy is.
@@ -84,32 +82,17 @@ pub async fn run(job: Job, shared: Arc<Shared>, is_salvage: bool) {
     }
 }
 
-/// Ships what a follower has of a leader that is gone, if that adds to the store's log.
+/// Ships what a follower has applied of a leader that is gone, if that adds to the store's log.
 async fn salvage(job: &Job, shared: &Shared) {
     let bucket = insist(job, shared, |_| async { job.home.open(Lane::Log) }).await;
     let found = insist(job, shared, |it| Chain::find(bucket.with_patience(it), job));
     let (mut chain, is_outranked) = found.await;
     let last = chain.last.map(|it| it.1);
     let (items, is_continued) = shared.take(last, usize::MAX);
-    let highest = chain.next.writer.number.saturating_sub(1);
-    let name = |Position { term, index, nonce }, is_in_doubt| LogName {
-        writer: Writer { number: highest, term, nonce, salvage: Some(index), is_in_doubt },
-        number: 0,
-    };
-    if is_outranked {
-        return;
-    }
-    if is_continued && last != Some(job.led) {
-        chain.next = name(job.led, false);
+    if is_continued && !is_outranked && last != Some(job.led) {
+        let writer = &mut chain.next.writer;
+        (writer.number, writer.salvage) = (writer.number - 1, Some(job.led.index));
         chain.write(job, shared, &bucket, items).await;
-    }
-    // A leader answers its clients before its followers hear of the commit.
-    if let Some((item, (_, last))) = job.unapplied.as_ref().zip(chain.last)
-        && item.slice.last != last
-        && item.slice.continues(last)
-    {
-        chain.next = name(item.slice.last, true);
-        chain.write(job, shared, &bucket, vec![item.clone()]).await;
     }
 }
 
@@ -225,7 +208,7 @@ impl Chain {
         let number = writers.last().map_or(0, |it| it.number + 1);
         // A history that was given up may have been archived. At worst, the log gets a gap.
         _ = Writer::order_by_lineage(&mut writers, &bucket).await;
-        let writer = Writer { number, term: led.term, nonce: led.nonce, ..Writer::default() };
+        let writer = Writer { number, term: led.term, nonce: led.nonce, salvage: None };
         let next = LogName { writer, number: 0 };
         let mut chain =
             Self { next, last: None, footing: Footing::default(), whole_from: 0, new_base: None };

@@ -39,11 +39,6 @@ impl Item {
         Self { slice, idle: None, since }
     }
 
-    /// One that nothing will follow.
-    pub fn last(since: Instant, slice: Slice) -> Self {
-        Self { slice: slice.into(), idle: Some(Duration::ZERO), since }
-    }
-
     /// One with no entries, at the end of what this replica has applied.
     pub fn empty(now: Instant, replica: &Replica<impl Archive>, idle: Option<Duration>) -> Self {
         Self { slice: Slice::empty(replica.applied(), replica.books()).into(), idle, since: now }

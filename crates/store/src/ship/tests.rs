@@ -83,18 +83,10 @@ impl Shard {
         self.shipment.take().inspect(|it| it.0.end());
         let ops = vec![Op::Upgrade(Stage::at(VERSION_19))];
         self.commit(self.applied.term + 1, Batch { at_ms, ops });
-        let shared = self.ship(&target, None);
-        self.shipment = Some((shared, target));
-    }
-
-    /// Starts a leader's task, or with `unapplied` a follower's.
-    fn ship(&self, target: &StoreTarget, unapplied: Option<Item>) -> Arc<Shared> {
-        let is_salvage = unapplied.is_some();
         let job = log::Job {
             home: self.home(target.clone()),
             led: self.applied,
             led_index: self.applied.index,
-            unapplied,
             earlier_leaders: (1..self.applied.term).map(|it| (it, short_nonce(it))).collect(),
             is_stranger: Box::new(|_, _| false),
             is_first_of_half: false,
@@ -103,8 +95,8 @@ impl Shard {
         };
         let shared = Arc::new(Shared::new(now(), self.mark(), &self.books));
         shared.push(self.tail.iter().cloned().collect(), self.mark(), usize::MAX);
-        tokio::spawn(log::run(job, shared.clone(), is_salvage));
-        shared
+        tokio::spawn(log::run(job, shared.clone(), false));
+        self.shipment = Some((shared, target));
     }
 
     /// Decides a transfer, and moves the horizon if there is a retention.
@@ -218,7 +210,6 @@ async fn a_store_is_current_only_if_it_can_be_restored_and_always_gets_there() {
     two_stores_at_one_url_are_not_current().await;
     a_deposed_leader_that_writes_late_makes_no_second_history().await;
     a_store_that_refuses_an_earlier_leaders_log_is_not_current().await;
-    entries_in_doubt_count_until_the_shard_has_gone_on_without_them().await;
 }
 
 /// Bugs 543 and 545.
@@ -350,36 +341,4 @@ async fn a_store_that_refuses_an_earlier_leaders_log_is_not_current() {
     cluster.store.state().refused.clear();
     cluster.store.state().objects.retain(|name, _| !old.contains(name));
     cluster.await_current("once that log is deleted").await;
-}
-
-/// Bug 501.
-async fn entries_in_doubt_count_until_the_shard_has_gone_on_without_them() {
-    let mut cluster = Cluster::new(0, None);
-    cluster.await_current("at first").await;
-    cluster.live(2).await;
-    let (target, url, at_ms) = (cluster.store.target(), cluster.store.url.clone(), cluster.at_ms);
-    let replayed = || {
-        let url = url.clone();
-        let replay = move || {
-            let source = Source::open(&url, Choice::default())?;
-            let ends = source.ends(u64::MAX)?;
-            source.replay(&ends, 0, u64::MAX, TempDir::new()?.path())?;
-            anyhow::Ok(ends.positions()[0])
-        };
-        std::thread::spawn(replay).join().unwrap().unwrap()
-    };
-    let shard = &mut cluster.shards[0];
-    let mut held = Slice::empty(shard.applied, &shard.books);
-    for index in (shard.applied.index + 1..).take(3) {
-        held.push(&Entry { position: Position { index, ..shard.applied }, data: "".into() }, at_ms);
-    }
-    let last = held.last;
-    shard.ship(&target, Some(Item::last(now(), held)));
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert_eq!(replayed(), last);
-
-    shard.elect(target, at_ms);
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert_eq!(replayed(), shard.applied);
-    cluster.await_current("after the election").await;
 }

@@ -78,10 +78,11 @@ pub async fn run(
     }
     let mut restored = Restored::new(&client);
     let through = restored.through().await?;
-    let (mut events, Later { escrow_steps, end_ms, unrecorded, versions }) = match url {
-        Some(url) => store::read(&client, (url, source), through.clone(), events).await?,
-        None => (events, Later::default()),
-    };
+    let (mut events, Later { escrow_steps, end_ms, has_stood_still, unrecorded, versions }) =
+        match url {
+            Some(url) => store::read(&client, (url, source), through.clone(), events).await?,
+            None => (events, Later::default()),
+        };
     let shared = origin::shared(&client, &events, &through).await?;
     let guesses = events.guesses(&shared)?;
     check_guesses(&guesses, guess)?;
@@ -113,6 +114,9 @@ pub async fn run(
     restored.paid_rows = PaidRows::new(unrecorded, &records);
     let mut refused_runs = runs::send(&client, records).await?;
     let mut report = tollgate_recovery::recover(&mut restored, &plan, mode).await?;
+    if has_stood_still && !past_gaps {
+        report.count_as_old();
+    }
     // A revision that is made up would take the place of the true one, so it waits until no more events can come.
     let is_chosen =
         files.is_empty() && StoreMoment::of(&client.cluster()).is_some_and(|it| it.is_chosen);

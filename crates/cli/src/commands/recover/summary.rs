@@ -116,7 +116,8 @@ impl Summary<'_> {
                     .into()
             }
             Mode::Ordinary if self.report.left_out_recent > 0 => format!(
-                "Only outcomes of the store's last seconds are left out. If you have no more events, run {END}."
+                "Only outcomes of the store's last seconds are left out, and --past-gaps applies those that have their \
+                 money. If you have no more events, run {END}."
             ),
             Mode::Ordinary => format!("If you have no more events, run {END}."),
             Mode::PastGaps => format!("Keep this report, and run {END}."),
