@@ -9,7 +9,7 @@
 **Fix.** A server's folder has a *gauge*, which is the empty file `synced`. Its time of writing is no date, but the place of a frame that has been synced. A log that ends before that frame is old, unless the mark proves it current.
 
 - A program that skips equal files leaves the gauge alone, since it is always empty. One that restores times backdates the segment, which showed already. One that truncates every file shows in the log's empty last file.
-- The gauge is set after the sync, and is never waited for. A power cut or a coarse clock can only leave it behind, so no honest disk is accused. A real date, as after `touch`, says nothing.
+- The gauge is set after the sync, and is never waited for. A power cut can only leave it behind, so no honest disk is accused. A real date, as after `touch`, says nothing.
 
 | Option not taken | Why |
 |---|---|
