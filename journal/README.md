@@ -807,4 +807,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [623](bugs/bug-623-recorded-row-not-compared-again.md) | A recorded row is not compared again (open) |
 | [624](bugs/bug-624-expired-run-called-not-found.md) | An amendment of an expiring run was told "no such transfer" |
 | [625](bugs/bug-625-sibling-taken-for-an-ancestor.md) | A webhook took a cluster that was given up for an ancestor |
+| [626](bugs/bug-626-an-entry-in-doubt-was-restored.md) | A restore had an entry that never committed |
+| [627, 628](bugs/bug-627-628-what-is-recent.md) | The last run guessed when the disaster had come |
+| [629](bugs/bug-629-kept-ids-made-a-gap.md) | IDs that a retention wrote again made a gap in a complete export |
+| [630](bugs/bug-630-gauge-with-whole-seconds.md) | The gauge told nothing where file times have whole seconds |
 | [635](bugs/bug-635-late-first-byte-restarted-the-timer.md) | A late first byte gave a request's head a second minute |

@@ -290,3 +290,25 @@ def test_a_reused_key_keeps_the_payers_payment_although_that_has_no_end(tmp_path
         again = new.refusal(3, "recover", "part.jsonl", "--past-gaps")
         assert "0 outcomes recovered" in again
         assert "1 refused" in again
+
+
+@pytest.mark.parametrize("is_streamed", [False, True], ids=["an export", "the HTTP stream"])
+def test_a_key_that_was_written_again_leaves_no_gap(tmp_path, is_streamed):
+    """Bug 629. A rejection stands in for that event, which takes 16,385 keys and a retention."""
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        lost.run("wallet", "open", "1-2")
+        lost.run("backup", "backup")
+        post(lost, "transfers", key="short", from_=1, to=2, amount=5)
+        post(lost, "issues", key="later", to=1, amount=100)
+        lost.run("export", "lost")
+    events = [json.loads(it) for it in (tmp_path / "lost/events.jsonl").read_text().splitlines()]
+    (index,) = [index for index, it in enumerate(events) if it["type"] == "rejected"]
+    place = {name: events[index][name] for name in ["shard", "number", "at_ms"]}
+    kept = {"type": "kept", "transfer": "1:far"} | place
+    events[index] = {"type": "cursor", "cursor": "x", "kept": kept} if is_streamed else kept
+    (tmp_path / "saved.jsonl").write_text("".join(f"{json.dumps(it)}\n" for it in events))
+
+    with restored(tmp_path) as new:
+        assert new.report("recover", "saved.jsonl")["gaps"] == []
+        assert finals(new.client(), 1) == [100]

@@ -19,7 +19,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use tollgate_client::{Client, Forks};
-use tollgate_gateway::api::{Committed, Place};
+use tollgate_gateway::api::{Committed, Kept, Place};
 use tollgate_ledger::{
     Asset, Books, Change, Event, Fact, Hold, Mark, Membership, Receipt, Reference, ShardId,
     ShardMap, Step, TokenId, TokenNames, Transfer, WalletId, WalletVersions,
@@ -159,10 +159,12 @@ impl History {
         event: &Event,
     ) -> Result<()> {
         let place = Place::new(shard, number, event, &TokenNames::default());
-        if number > inherited
-            && let Some(told) = Committed::of(place, event.fact.clone(), None)
-        {
-            self.events.row(format_args!("{}", serde_json::to_string(&told)?))?;
+        if number > inherited {
+            let line = match Kept::of(&place, &event.fact) {
+                Some(kept) => serde_json::to_string(&kept)?,
+                None => serde_json::to_string(&Committed::of(place, event.fact.clone(), None))?,
+            };
+            self.events.row(format_args!("{line}"))?;
         }
         if let Fact::Transfer { transfer, .. } = &event.fact
             && let Some(Membership { group, index, count, .. }) = transfer.membership()

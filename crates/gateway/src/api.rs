@@ -19,7 +19,7 @@ mod transfer;
 mod wallet;
 
 pub use bounds::Bounded;
-pub use event::{Committed, Event, EventType, Freeze, History, Lifecycle, NewTerm, Place};
+pub use event::{Committed, Event, EventType, Freeze, History, Kept, Lifecycle, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
 pub use health::{Advice, Expiry, Finding, GatewayStatus, Machines, Reverts, Severity};
 pub use hold::{Hold, HoldRequest, HoldStatus, Holds};

@@ -48,6 +48,7 @@ pub async fn run(args: Args) -> Result<Exit> {
         Selection::new(&client, args.wallet, args.shard, args.from_start.then_some(START))
             .map_err(explain)?;
     let is_marked = args.format.json && selection.is_filtered(&types);
+    let tells_kept = args.format.json && !is_marked;
     let (cursor, followers) = match selection.open(&client, &Feeds::default()).await {
         Err(problem) if problem.is_transient() => {
             warn(format_args!("the watch has not begun: {}", problem.detail));
@@ -68,7 +69,7 @@ pub async fn run(args: Args) -> Result<Exit> {
         for (shard, update) in ready {
             match update {
                 FeedUpdate::Item(item, legend) => {
-                    lines.extend(line(shard, item, &legend, &types, &args))
+                    lines.extend(line(shard, item, &legend, &types, tells_kept, &args))
                 }
                 FeedUpdate::Halved(halves) => feeds.extend(halves.into_iter().map(updates)),
                 FeedUpdate::Through(_) => {}
@@ -93,6 +94,7 @@ fn line(
     item: FeedItem,
     legend: &Legend,
     types: &Types,
+    tells_kept: bool,
     &Args { wallet, format, .. }: &Args,
 ) -> Option<String> {
     let if_wanted = |event| types.matches(&event).then(|| format.event(&event));
@@ -105,6 +107,9 @@ fn line(
     };
     let time = time(Some(event.at_ms));
     let place = legend.place(number, &event);
+    if let Some(kept) = api::Kept::of(&place, &event.fact) {
+        return tells_kept.then(|| format.line(&kept, String::new()));
+    }
     let (shard, told) = (place.shard, Committed::of(place, event.fact, wallet)?);
     let about = |wallets: &[Positive]| {
         let wallets = Vec::from_iter(wallets.iter().map(|it| it.0.to_string()));

@@ -292,6 +292,26 @@ pub struct NewTerm {
     pub place: Place,
 }
 
+/// A retention has written an ID again, because its key is dated far ahead. Only a recovery needs this, which would take
+/// its number for a gap.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename = "kept")]
+pub struct Kept {
+    /// The ID that stays used.
+    #[schema(value_type = String)]
+    pub transfer: Text<TransferId>,
+    /// Where and when.
+    #[serde(flatten)]
+    pub place: Place,
+}
+
+impl Kept {
+    pub fn of(place: &Place, fact: &Fact) -> Option<Self> {
+        let Fact::Kept(id, _) = fact else { return None };
+        Some(Self { transfer: Text(id.clone()), place: place.clone() })
+    }
+}
+
 /// A wallet was frozen or unfrozen. Streams have this, and histories do not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Freeze {

@@ -26,7 +26,9 @@ use tollgate_wire::{FeedItem, RETRY_AFTER};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    api::{Bounded, Committed, Event, Freeze, Lifecycle, NewTerm, Positive, Problem, RunEvent},
+    api::{
+        Bounded, Committed, Event, Freeze, Kept, Lifecycle, NewTerm, Positive, Problem, RunEvent,
+    },
     budget::Charge,
     cursor::StreamCursor,
     extract::{Caller, Query},
@@ -101,6 +103,9 @@ enum Marker {
         /// True if the stream has only some wallets, shards or types.
         #[serde(skip_serializing_if = "Option::is_none")]
         filtered: Option<bool>,
+        /// The event that it has just passed, if only a recovery needs that.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        kept: Option<Kept>,
     },
     /// This shard cannot be reached.
     Stalled { shard: u16 },
@@ -191,7 +196,7 @@ struct Reader {
 
 impl Reader {
     fn into_stream(self) -> impl Stream<Item = Result<sse::Event, Infallible>> {
-        let first = stream::iter([self.cursor_message()]);
+        let first = stream::iter([self.cursor_message(None)]);
         let rest =
             stream::unfold(self, |mut reader| async { Some((reader.next().await?, reader)) });
         first.chain(rest).map(Ok)
@@ -205,7 +210,7 @@ impl Reader {
                 news = self.feeds.next() => news?,
                 () = sleep_until(self.cursor_due) => {
                     self.cursor_due = Instant::now() + HEARTBEAT;
-                    return Some(self.cursor_message());
+                    return Some(self.cursor_message(None));
                 }
             };
             let before = self.cursor.place(shard).event;
@@ -231,6 +236,9 @@ impl Reader {
                 next.pass(number, &event);
                 self.cursor.advance(shard, next);
                 let place = legend.place(number, &event);
+                if let Some(kept) = Kept::of(&place, &event.fact).filter(|_| !self.is_filtered) {
+                    return Some(self.cursor_message(Some(kept)));
+                }
                 let told = Committed::of(place, event.fact, self.wallet);
                 return told
                     .filter(|it| self.types.admits(it))
@@ -258,9 +266,9 @@ impl Reader {
         wanted.then(|| self.message(event.r#type.name(), Data::Event(event)))
     }
 
-    fn cursor_message(&self) -> sse::Event {
+    fn cursor_message(&self, kept: Option<Kept>) -> sse::Event {
         let (cursor, filtered) = (self.cursor.text(), self.is_filtered.then_some(true));
-        self.message("cursor", Data::Marker(Marker::Cursor { cursor, filtered }))
+        self.message("cursor", Data::Marker(Marker::Cursor { cursor, filtered, kept }))
     }
 
     fn message(&self, name: &str, data: Data) -> sse::Event {

@@ -215,6 +215,7 @@ pub fn are_alike(one: &Fact, other: &Fact) -> bool {
                     == (discriminant(theirs), theirs.reason_name())
         }
         (Fact::Term(a, ..), Fact::Term(b, ..)) => a == b,
+        (Fact::Kept(a, _), Fact::Kept(b, _)) => a == b,
         (Fact::Freeze(a, frozen, _), Fact::Freeze(b, theirs, _)) => (a, frozen) == (b, theirs),
         (Fact::Bounded(a, bounds, _), Fact::Bounded(b, theirs, _)) => (a, bounds) == (b, theirs),
         (Fact::Run(a), Fact::Run(b)) => (&a.run, &a.entry) == (&b.run, &b.entry),

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_gateway::api::{
-    self, Bounded, Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, Problem,
+    self, Bounded, Event, EventType, Freeze, Kept, Lifecycle, Movement, NewTerm, Place, Problem,
     RunEvent, Sum, TransferKind,
 };
 use tollgate_ledger::{
@@ -48,8 +48,9 @@ fn add(json: &Value, events: &mut Events, is_filtered: &mut bool) -> Result<()> 
     if let Some(batch) = json.as_array() {
         return batch.iter().try_for_each(|it| add(it, events, is_filtered));
     }
-    // A webhook wraps its events, and so does a page of a history.
-    if let Some(data) = json.get("data").or_else(|| json.get("events")) {
+    // A webhook wraps its events, and so do a page of a history and a stream's cursor.
+    if let Some(data) = json.get("data").or_else(|| json.get("events")).or_else(|| json.get("kept"))
+    {
         return add(data, events, is_filtered);
     }
     // A stream may end with a problem.
@@ -63,6 +64,9 @@ fn add(json: &Value, events: &mut Events, is_filtered: &mut bool) -> Result<()> 
                 .map(|it| (it.place, Fact::Term(it.term, 0, Vec::new())))?,
             name @ ("frozen" | "unfrozen") => Freeze::deserialize(json)
                 .map(|it| (it.place, Fact::Freeze(it.wallet.into(), name == "frozen", 0)))?,
+            "kept" => {
+                Kept::deserialize(json).map(|it| (it.place, Fact::Kept(it.transfer.0, false)))?
+            }
             "bounded" => {
                 let event = Bounded::deserialize(json)?;
                 let bounds = event.bounds().map_err(anyhow::Error::msg)?;
