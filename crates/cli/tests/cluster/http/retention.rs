@@ -483,5 +483,16 @@ async fn assert_forgets_all_but_keys_from_the_future(snapshot_bytes: u64) {
     }
     let backup = kept.path().join("backup");
     dev.run(&format!("backup {}", backup.display())).await.says(0, "");
+    let export = kept.path().join("export");
+    dev.run(&format!("export {} --from {}", export.display(), backup.display())).await.says(0, "");
+    assert_has_no_gap(&std::fs::read_to_string(export.join("events.jsonl")).unwrap());
     assert_all_have_expired(&replace(dev, &backup).await).await;
+}
+
+/// Bug 629. A recovery would stop where the keys were written again.
+fn assert_has_no_gap(events: &str) {
+    let number = |it| serde_json::from_str::<serde_json::Value>(it).unwrap()["number"].as_u64();
+    let numbers = Vec::from_iter(events.lines().filter_map(number));
+    assert!(events.contains(r#""type":"kept""#));
+    assert!(numbers.array_windows().all(|[one, next]| one + 1 == *next));
 }
