@@ -284,7 +284,7 @@ fn the_last_run_applies_each_recent_payment_that_has_its_money_and_lends_to_none
                 let (id, books) = (part.id.wallet, &home(&restored.shards, part.id.wallet).books);
                 let Some(wallet) = books.wallet(id) else { continue };
                 let held = books.holds_of(id, None).map(|it| i128::from(it.remaining.0));
-                let free = i128::from(books.final_balance(id, wallet).0) - held.sum::<i128>();
+                let free = books.final_balance(id, wallet).0 - held.sum::<i128>();
                 assert!(free < part.amount.0.into(), "{part:?} is left out: {report:?}");
             }
         }
