@@ -80,6 +80,9 @@ impl Shard {
         let seats = dialer.cluster().seat_count();
         let mut router =
             Router::new(id, seats, options.outstanding_max).following_until(options.follow_until);
+        if options.looks_up_debits {
+            router = router.looking_up_debits();
+        }
         if options.circuit_breaker {
             router = router.with_circuit_breaker(now);
         }

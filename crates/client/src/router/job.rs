@@ -119,7 +119,7 @@ impl Job {
     }
 
     /// What to send now.
-    pub fn request(&self) -> Request {
+    pub fn request(&self, looks_up_debits: bool) -> Request {
         let (Request::Submit { transfer, .. }, Some(told)) = (&self.order.request, &self.told)
         else {
             return self.order.request.clone();
@@ -132,6 +132,9 @@ impl Job {
                 ticket: Some(Box::new(Ticket { transfer, seal })),
                 wait: Tier::Safe,
             },
+            None if looks_up_debits => {
+                Request::Lookup { id: transfer.id, ticket: None, wait: Tier::Safe }
+            }
             // The debit is committed, so this only asks. A lookup would need the read scope.
             None => Request::Submit {
                 transfer,

@@ -125,6 +125,7 @@ pub struct Router {
     scout: Scout,
     breaker: Option<Breaker>,
     follow_until: Tier,
+    looks_up_debits: bool,
     /// The leader that orders were last sent to. No other owes an answer.
     served: Option<Seat>,
     jobs: Jobs,
@@ -143,6 +144,7 @@ impl Router {
             scout: Scout::default(),
             breaker: None,
             follow_until: Tier::Safe,
+            looks_up_debits: false,
             served: None,
             jobs: Jobs::default(),
             arrivals: 0,
@@ -158,6 +160,11 @@ impl Router {
     /// See [`Options::follow_until`](crate::Options::follow_until).
     pub fn following_until(self, follow_until: Tier) -> Self {
         Self { follow_until, ..self }
+    }
+
+    /// See [`Options::looks_up_debits`](crate::Options::looks_up_debits).
+    pub fn looking_up_debits(self) -> Self {
+        Self { looks_up_debits: true, ..self }
     }
 
     /// How many orders have not had their last report.
@@ -509,7 +516,7 @@ impl Router {
             line.token.clone_from(&job.order.token);
             self.actions.push_back(Action::Send(seat, Call::Token(line.token.as_deref().cloned())));
         }
-        let call = Call::Request(number, job.request());
+        let call = Call::Request(number, job.request(self.looks_up_debits));
         if let Some(call) = if self.actions.is_empty() { send(seat, call) } else { Some(call) } {
             self.actions.push_back(Action::Send(seat, call));
         }
