@@ -195,7 +195,7 @@ impl Story {
     /// Notes that at `at_us` somebody knew of this status.
     pub fn learn(&mut self, at_us: u64, outcome: Outcome, verdict: &mut Verdict) {
         let stage = outcome.status;
-        if matches!(stage, Stage::Debited | Stage::Completed | Stage::Refunded) {
+        if stage.is_committed() {
             self.debited_us = self.debited_us.min(at_us);
         }
         if stage == Stage::Completed {
@@ -366,7 +366,12 @@ impl Stories {
 
     pub fn failed(&mut self, failed: &Failed, verdict: &mut Verdict) {
         for (story, place) in self.call(failed.call, verdict) {
-            let call = &mut self.all[story as usize].calls[place as usize];
+            let story = &mut self.all[story as usize];
+            let latest = story.calls[place as usize].latest;
+            if let Some((rule, flaw)) = failed.flaw(latest.is_some_and(Stage::is_committed)) {
+                verdict.add(rule, format!("{story} {flaw}"));
+            }
+            let call = &mut story.calls[place as usize];
             call.no_effect = failed.no_effect;
             call.conflict_us = (failed.code == Failed::CONFLICT).then_some(failed.at_us);
         }

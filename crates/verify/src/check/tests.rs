@@ -183,6 +183,16 @@ fn a_refund_leaves_and_comes_back() {
 }
 
 #[test]
+fn a_resend_does_not_make_up_for_a_lost_debit_or_an_answer_about_another_transfer() {
+    let again = "send 1:a 2 80 safe; told 2 completed";
+    let debited = "send 1:a 2 80 fast; told 1 debited";
+    breaks(Rule::NeverLess, &format!("{debited}; fail 1 not_found unknown; {again}"));
+    breaks(Rule::NeverSent, &format!("send 1:a 2 80 fast; fail 1 wrong_answer unknown; {again}"));
+    sound(&format!("send 1:a 2 80 fast; fail 1 not_found unknown; {again}"));
+    sound(&format!("{debited}; fail 1 timeout unknown; told 1 completed"));
+}
+
+#[test]
 fn what_is_reverted_was_never_final() {
     breaks(Rule::FinalBalance, &format!("{TENTATIVE}; read 2 80; {LOST}"));
     breaks(Rule::CommittedStays, &format!("{TENTATIVE}; told 1 debited; {LOST}"));

@@ -18,6 +18,8 @@ use tollgate_ledger::{
 };
 use tollgate_wire::{Balance, Caps, Settings};
 
+use crate::check::Rule;
+
 /// One line of a history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -142,7 +144,7 @@ pub struct Failed {
     pub at_us: u64,
     /// Which call.
     pub call: u64,
-    /// What kind of error. Only [`Failed::CONFLICT`] means anything to the checker.
+    /// What kind of error. The checker tells apart only those that have a constant below.
     pub code: SmolStr,
     /// Whether the error claimed that the call surely changed nothing.
     pub no_effect: bool,
@@ -153,6 +155,21 @@ impl Failed {
     pub const CONFLICT: &str = "conflict";
     /// The code for an ID that is older than the retention.
     pub const EXPIRED: &str = "expired";
+    /// The code for a transfer that its payer's shard does not know.
+    pub const NOT_FOUND: &str = "not_found";
+    /// The code for an answer that is about another transfer or wallet than its request was.
+    pub const WRONG_ANSWER: &str = "wrong_answer";
+
+    /// The rule that it breaks and how to say so, given whether its transfer was known to be committed.
+    pub fn flaw(&self, was_committed: bool) -> Option<(Rule, &'static str)> {
+        match self.code.as_str() {
+            Self::WRONG_ANSWER => Some((Rule::NeverSent, "got an answer about another transfer")),
+            Self::NOT_FOUND if was_committed => {
+                Some((Rule::NeverLess, "was committed, and later not found"))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A transfer was looked up by its ID.
@@ -336,6 +353,11 @@ impl Stage {
     /// Whether it must never change.
     pub fn is_terminal(self) -> bool {
         !matches!(self, Self::Tentative | Self::Debited)
+    }
+
+    /// Whether it says that the debit is committed.
+    pub fn is_committed(self) -> bool {
+        matches!(self, Self::Debited | Self::Completed | Self::Refunded | Self::PartlyRefunded)
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A transfer costs it a slot, and no timer or task. It ends by finding out what
 //! became of each transfer that timed out. It does so by sending it again, because a lookup that
-//! finds nothing proves nothing while the first sending may still be on its way.
+//! finds nothing proves nothing while the first sending may still be on its way. But one that was
+//! acknowledged as committed is only looked up, since a resend would make it anew if it had been lost.
 
 use std::{
     collections::VecDeque,
@@ -241,7 +242,12 @@ impl Lane {
             && let Some(slot) = self.in_doubt.pop_front()
         {
             self.resending += 1;
-            self.call(slot, self.context.clock.now_us());
+            let (flight, now_us) = (&self.flights[slot], self.context.clock.now_us());
+            if flight.committed {
+                self.via.look_up(now_us, slot, flight.order.transfer.clone());
+            } else {
+                self.call(slot, now_us);
+            }
         }
     }
 
@@ -266,6 +272,10 @@ impl Lane {
             Err(failed) => (failed.at_us, Some(failed.code.as_str())),
         };
         self.tally.score_read(&self.scoring, order, at_us.saturating_sub(self.start_us), failure);
+        if failure == Some(Failed::WRONG_ANSWER) {
+            let detail = format!("a read of wallet {} got the balance of another", order.wallet);
+            self.tally.verdict.add(Rule::FinalBalance, detail);
+        }
         let (Ok((_, balance)), wallet) = (answer, order.wallet) else { return };
         self.context.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
         let Some(bounds) = self.accounts.bounds(Some(place)) else { return };
@@ -448,6 +458,12 @@ impl Lane {
                 self.accounts.bounds(Some(payee)).inspect(|payee| payee.credit_completed(amount));
             }
         }
+        if *committed && matches!(outcome.status, Stage::Reverted | Stage::Rejected) {
+            let detail = format!("{id} was committed, and yet fell through");
+            self.tally.verdict.add(Rule::CommittedStays, detail);
+        }
+        let commits = matches!(outcome.status, Stage::Debited | Stage::Completed) && !*committed;
+        *committed |= commits;
         let Some(payer) = self.accounts.bounds(parties.payer) else { return };
         if outcome.is_decline() {
             // The least balance counts this very debit.
@@ -463,8 +479,7 @@ impl Lane {
                 self.tally.verdict.add(Rule::FinalFunds, detail);
             }
         }
-        if matches!(outcome.status, Stage::Debited | Stage::Completed) && !*committed {
-            *committed = true;
+        if commits {
             payer.debit_committed(amount);
         }
     }
@@ -537,6 +552,7 @@ impl Lane {
     fn failed(&mut self, slot: usize, failed: &Failed) {
         let flight = &mut self.flights[slot];
         let (order, was_resent) = (flight.order.clone(), flight.written_off);
+        let (was_committed, flaw) = (flight.committed, failed.flaw(flight.committed));
         flight.written_off = true;
         if was_resent {
             self.resending -= 1;
@@ -545,9 +561,14 @@ impl Lane {
             self.release(&order.transfer.id, failed.at_us);
             self.score(&order, failed.at_us, &Ending::Failed(failed));
         }
+        if let Some((rule, flaw)) = flaw {
+            self.tally.verdict.add(rule, format!("{} {flaw}", order.transfer.id));
+        }
         // That a resend had no effect says nothing of the sending before it.
         let is_over = [Failed::CONFLICT, "invalid_input"].contains(&failed.code.as_str());
-        if is_over || (failed.no_effect && !was_resent) {
+        if flaw.is_some() {
+            self.accounts.lose_track(self.flights.remove(slot).parties, &order.transfer);
+        } else if !was_committed && (is_over || (failed.no_effect && !was_resent)) {
             let flight = self.flights.remove(slot);
             self.take_back(&flight);
         } else if failed.code == Failed::EXPIRED && self.outlives_retention(&order, failed.at_us) {

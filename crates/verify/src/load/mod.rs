@@ -21,6 +21,8 @@ mod script;
 mod tally;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod tests_of_loss;
 mod timeline;
 mod via;
 mod workload;

@@ -8,26 +8,31 @@ use std::{
 };
 
 use anyhow::Result;
+use foldhash::HashMap;
 use smol_str::SmolStr;
 use tollgate_client::{
-    Error, Listener, News, Pipeline, Progress,
+    Error, Listener, News, Options, Pipeline, Progress,
     router::{Order, Route, Tag},
 };
-use tollgate_ledger::{ShardId, ShardMap, WalletId};
+use tollgate_ledger::{ShardId, ShardMap, Tier, Transfer, WalletId};
 use tollgate_wire::{Reply, Request, Token};
 
 use super::{
     Clock, LoadContext,
-    via::{LoadEvent, code, heard, told},
+    via::{LoadEvent, code, found, heard, told_of},
 };
 use crate::history::Sent;
 
 /// Any other tag is the slot of a transfer or of a read.
 const PING: Tag = 1 << 63;
+/// Added to the slot of a transfer that is being looked up.
+const LOOKUP: Tag = 1 << 62;
 
 pub struct Native {
     /// The lane's client, and then the other client, if there is one.
     pipelines: Vec<Pipeline>,
+    /// The transfers that are being looked up, by their tags.
+    lookups: HashMap<Tag, Transfer>,
     map: ShardMap,
     token: Option<Arc<Token>>,
     deadline: Duration,
@@ -38,13 +43,15 @@ pub struct Native {
 impl Native {
     pub fn new(context: &LoadContext, needs_other_client: bool) -> Result<Self> {
         let cluster = context.client.cluster();
-        let pipeline = || Pipeline::new((*cluster).clone(), &context.options);
+        let options = Options { looks_up_debits: true, ..context.options.clone() };
+        let pipeline = || Pipeline::new((*cluster).clone(), &options);
         let mut pipelines = vec![pipeline()?];
         if needs_other_client {
             pipelines.push(pipeline()?.without_hurrying());
         }
         Ok(Self {
             pipelines,
+            lookups: HashMap::default(),
             map: cluster.shard_map(),
             token: context.options.token.clone().map(Arc::new),
             deadline: context.options.deadline,
@@ -79,6 +86,13 @@ impl Native {
         self.ask(from_other_client.into(), shard, slot as Tag, request);
     }
 
+    pub fn look_up(&mut self, slot: usize, transfer: Transfer) {
+        let (id, tag) = (transfer.id.clone(), LOOKUP | slot as Tag);
+        self.lookups.insert(tag, transfer);
+        let shard = self.map.shard_of(id.wallet);
+        self.ask(0, shard, tag, Request::Lookup { id, ticket: None, wait: Tier::Safe });
+    }
+
     pub fn read(&mut self, slot: usize, wallet: WalletId) {
         self.ask(0, self.map.shard_of(wallet), slot as Tag, Request::Balances(vec![wallet]));
     }
@@ -87,7 +101,7 @@ impl Native {
     pub fn receive(&mut self, cx: &mut Context<'_>, news: &mut Vec<LoadEvent>) -> usize {
         self.turn_began = Instant::now();
         let receive = |pipeline: &mut Pipeline| {
-            let mut arrivals = Arrivals::new(self.clock, news);
+            let mut arrivals = Arrivals::new(self.clock, news, &mut self.lookups);
             pipeline.receive(cx, self.turn_began, &mut arrivals);
             arrivals.pings
         };
@@ -96,7 +110,8 @@ impl Native {
 
     pub fn flush(&mut self, cx: &mut Context<'_>, news: &mut Vec<LoadEvent>) {
         for pipeline in &mut self.pipelines {
-            pipeline.flush(cx, self.turn_began, &mut Arrivals::new(self.clock, news));
+            let mut arrivals = Arrivals::new(self.clock, news, &mut self.lookups);
+            pipeline.flush(cx, self.turn_began, &mut arrivals);
         }
     }
 
@@ -113,12 +128,17 @@ struct Arrivals<'a> {
     clock: Clock,
     at_us: Option<u64>,
     news: &'a mut Vec<LoadEvent>,
+    lookups: &'a mut HashMap<Tag, Transfer>,
     pings: usize,
 }
 
 impl<'a> Arrivals<'a> {
-    fn new(clock: Clock, news: &'a mut Vec<LoadEvent>) -> Self {
-        Self { clock, at_us: None, news, pings: 0 }
+    fn new(
+        clock: Clock,
+        news: &'a mut Vec<LoadEvent>,
+        lookups: &'a mut HashMap<Tag, Transfer>,
+    ) -> Self {
+        Self { clock, at_us: None, news, lookups, pings: 0 }
     }
 
     fn at_us(&mut self) -> u64 {
@@ -133,9 +153,9 @@ impl Listener for Arrivals<'_> {
     }
 
     #[inline]
-    fn news(&mut self, tag: Tag, News { answer, resent, .. }: News<'_>) {
-        let at_us = self.at_us();
-        self.news.push(LoadEvent::Transfer(tag as usize, Ok(told(answer, resent, at_us))));
+    fn news(&mut self, tag: Tag, News { transfer, answer, resent, .. }: News<'_>) {
+        let told = told_of(transfer, answer, resent, self.at_us());
+        self.news.push(LoadEvent::Transfer(tag as usize, told));
     }
 
     fn note_arrivals(&mut self) {
@@ -146,6 +166,11 @@ impl Listener for Arrivals<'_> {
         if tag == PING {
             self.pings += 1;
             return;
+        }
+        if tag & LOOKUP != 0 {
+            let asked = self.lookups.remove(&tag).expect("each lookup has one reply");
+            let end = found(&asked, result, self.at_us());
+            return self.news.push(LoadEvent::Transfer((tag - LOOKUP) as usize, end));
         }
         let balance = match result {
             Ok(Reply::Balances(mut balances)) if balances.len() == 1 => Ok(balances.remove(0)),

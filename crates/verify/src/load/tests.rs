@@ -15,13 +15,13 @@ use tollgate_wire::{
     frame::{self, Accepted, CALL_BYTES_MAX, ClientFrame, Hello, ServerFrame, Welcome},
 };
 
-use super::*;
+use super::{tests_of_loss::Doubts, *};
 use crate::{
     check::{Rule, check},
     history::{Header, Outcome, Record, Recorder, Sent, Stage, Told},
 };
 
-const SHARDS: u16 = 2;
+pub const SHARDS: u16 = 2;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Lie {
@@ -43,9 +43,14 @@ pub struct Toy {
     /// Each wallet's balance, and the one before it.
     balances: HashMap<WalletId, (u64, u64)>,
     hurries: u64,
+    doubts: Option<Doubts>,
 }
 
 impl Toy {
+    pub fn with_doubts(doubts: Doubts) -> Self {
+        Self { doubts: Some(doubts), ..Self::default() }
+    }
+
     fn answer(&mut self, request: Request) -> Reply {
         match request {
             Request::Open(_) => Reply::Opened { closed: Vec::new(), created: 0 },
@@ -99,8 +104,11 @@ async fn serve(mut socket: TcpStream, toy: Arc<Mutex<Toy>>) -> std::io::Result<(
             let mut toy = toy.lock().unwrap();
             match frame {
                 ClientFrame::Call(stream, Call::Request(request, asked)) => {
-                    let response = Response { request, result: Ok(toy.answer(asked)) };
-                    frame::encode(&ServerFrame::Response(stream, response), &mut outbound);
+                    let scripted = toy.doubts.as_mut().and_then(|it| it.respond(&asked));
+                    for result in scripted.unwrap_or_else(|| vec![Ok(toy.answer(asked))]) {
+                        let response = Response { request, result };
+                        frame::encode(&ServerFrame::Response(stream, response), &mut outbound);
+                    }
                 }
                 ClientFrame::Call(_, Call::Hurry(_)) => toy.hurries += 1,
                 _ => {}

@@ -6,8 +6,8 @@ use anyhow::Result;
 use smol_str::SmolStr;
 use tokio::time::timeout;
 use tollgate_client::{self as client, Effect, ErrorKind};
-use tollgate_ledger::{Status, WalletId};
-use tollgate_wire::{Answer, Balance, Refusal};
+use tollgate_ledger::{Status, Transfer, WalletId};
+use tollgate_wire::{Answer, Balance, Refusal, Reply};
 
 use super::{CONNECT_MAX, LoadContext, http::Http, native::Native};
 use crate::history::{Failed, Sent, Told};
@@ -61,6 +61,14 @@ impl Via {
         }
     }
 
+    /// Asks the leader for the end of a transfer whose debit is committed. One piece of news follows.
+    pub fn look_up(&mut self, now_us: u64, slot: usize, transfer: Transfer) {
+        match self {
+            Self::Native(native) => native.look_up(slot, transfer),
+            Self::Http(http) => http.look_up(now_us, slot, transfer),
+        }
+    }
+
     /// Reads a balance. One piece of news follows.
     pub fn read(&mut self, slot: usize, wallet: WalletId) {
         match self {
@@ -87,7 +95,7 @@ impl Via {
 }
 
 #[inline]
-pub fn told(answer: Answer, resent: bool, at_us: u64) -> Told {
+fn told(answer: Answer, resent: bool, at_us: u64) -> Told {
     let Answer { status, legs, downgraded, seal, depends_on, .. } = answer;
     Told {
         at_us,
@@ -97,6 +105,37 @@ pub fn told(answer: Answer, resent: bool, at_us: u64) -> Told {
         ticket_term: seal.filter(|_| status == Status::Tentative).map(|seal| seal.term),
         depends_on,
         resent,
+    }
+}
+
+/// What a leader's answer says of `asked`, unless it gives another transfer as committed under that ID.
+#[inline]
+pub fn told_of(asked: &Transfer, answer: Answer, resent: bool, at_us: u64) -> Result<Told, Failed> {
+    let is_other = answer.transfer.as_deref().is_some_and(|it| {
+        (&it.id, it.kind, it.amount, it.legs())
+            != (&asked.id, asked.kind, asked.amount, asked.legs())
+    });
+    let told = told(answer, resent, at_us);
+    let stage = told.outcome.status;
+    // A failure frees the slot, so it must be the last news.
+    if is_other && stage.is_committed() && stage.is_terminal() {
+        return Err(Failed { at_us, call: 0, code: Failed::WRONG_ANSWER.into(), no_effect: false });
+    }
+    Ok(told)
+}
+
+/// What a lookup of `asked` came to.
+pub fn found(
+    asked: &Transfer,
+    result: Result<Reply, client::Error>,
+    at_us: u64,
+) -> Result<Told, Failed> {
+    match result {
+        Ok(Reply::Answer(answer)) if answer.transfer.is_some() => {
+            told_of(asked, answer, false, at_us)
+        }
+        Ok(_) => Err(Failed { at_us, call: 0, code: "bad_answer".into(), no_effect: false }),
+        Err(error) => heard(Err(client::Error { effect: Effect::Unknown, ..error }), at_us),
     }
 }
 
@@ -133,7 +172,7 @@ pub fn code(kind: &ErrorKind) -> &'static str {
         ErrorKind::Refused(Refusal::Invalid(_)) => "invalid_input",
         ErrorKind::Refused(Refusal::Unauthenticated) => "unauthenticated",
         ErrorKind::Refused(Refusal::Forbidden(_) | Refusal::OutOfRange(_)) => "forbidden",
-        ErrorKind::Refused(Refusal::NotFound) => "not_found",
+        ErrorKind::Refused(Refusal::NotFound) => Failed::NOT_FOUND,
         ErrorKind::Deadline => "timeout",
         ErrorKind::Backlog => "backlog",
         _ => "unavailable",

@@ -13,19 +13,16 @@ use std::{
 
 use anyhow::Result;
 use tollgate_client::{
-    Effect, Error, Listener, Pipeline, Progress, Slots,
+    Error, Listener, Pipeline, Progress, Slots,
     router::{Order, Route, Tag},
 };
-use tollgate_ledger::{ShardId, Tier, TransferId};
+use tollgate_ledger::{ShardId, Tier, Transfer};
 use tollgate_wire::{Reply, Request, Ticket, Token};
 
 use super::wakes::Wakes;
-use crate::{
-    history::Failed,
-    load::{
-        Clock, LoadContext,
-        via::{LoadEvent, heard, told},
-    },
+use crate::load::{
+    Clock, LoadContext,
+    via::{LoadEvent, found},
 };
 
 /// So many lookups for one shard leave together.
@@ -43,7 +40,7 @@ const PING: Tag = 1 << 63;
 struct Lookup {
     shard: ShardId,
     slot: usize,
-    id: TransferId,
+    transfer: Transfer,
     ticket: Option<Ticket>,
 }
 
@@ -103,9 +100,9 @@ impl FollowUps {
         self.lookups.pings == 0
     }
 
-    pub fn add(&mut self, now_us: u64, slot: usize, id: TransferId, ticket: Option<Ticket>) {
-        let shard = self.pipeline.shard_map().shard_of(id.wallet);
-        let place = self.lookups.places.insert(Lookup { shard, slot, id, ticket });
+    pub fn add(&mut self, now_us: u64, slot: usize, transfer: Transfer, ticket: Option<Ticket>) {
+        let shard = self.pipeline.shard_map().shard_of(transfer.id.wallet);
+        let place = self.lookups.places.insert(Lookup { shard, slot, transfer, ticket });
         self.queues[usize::from(shard)].push_back((now_us, place));
     }
 
@@ -156,8 +153,8 @@ impl FollowUps {
     }
 
     fn look_up(&mut self, now: Instant, place: usize) {
-        let Lookup { shard, id, ticket, .. } = &self.lookups.places[place];
-        let (id, ticket) = (id.clone(), ticket.clone().map(Box::new));
+        let Lookup { shard, transfer, ticket, .. } = &self.lookups.places[place];
+        let (id, ticket) = (transfer.id.clone(), ticket.clone().map(Box::new));
         self.send(now, *shard, place as Tag, Request::Lookup { id, ticket, wait: Tier::Safe });
     }
 
@@ -185,18 +182,10 @@ impl Listener for Replies<'_> {
             return;
         }
         let (place, at_us) = (tag as usize, lookups.clock.now_us());
-        let end = match result {
-            Ok(Reply::Answer(answer)) if answer.transfer.is_some() => {
-                Ok(told(answer, false, at_us))
-            }
-            Ok(_) => Err(Failed { at_us, call: 0, code: "bad_answer".into(), no_effect: false }),
-            Err(error) => match error.retry_after() {
-                Some(wait) => {
-                    return lookups.retries.push(Reverse((at_us + wait.as_micros() as u64, place)));
-                }
-                None => heard(Err(Error { effect: Effect::Unknown, ..error }), at_us),
-            },
-        };
-        news.push(LoadEvent::Transfer(lookups.places.remove(place).slot, end));
+        if let Some(wait) = result.as_ref().err().and_then(Error::retry_after) {
+            return lookups.retries.push(Reverse((at_us + wait.as_micros() as u64, place)));
+        }
+        let Lookup { slot, transfer, .. } = lookups.places.remove(place);
+        news.push(LoadEvent::Transfer(slot, found(&transfer, result, at_us)));
     }
 }

@@ -270,15 +270,18 @@ impl Hearer for Turn<'_> {
             return;
         }
         let Request { lane_slot, question, is_resend, .. } = self.requests.remove(tag.slot);
-        let Question::Transfer(sent) = question else {
-            let balance = json::read_balance(status, body);
-            return self.news.push(LoadEvent::read(lane_slot, balance, at_us));
+        let transfer = match question {
+            Question::Transfer(sent) => sent.transfer,
+            Question::Balance(wallet) => {
+                let balance = json::read_balance(wallet, status, body);
+                return self.news.push(LoadEvent::read(lane_slot, balance, at_us));
+            }
         };
-        self.news.push(match json::read_transfer(status, body, at_us) {
+        self.news.push(match json::read_transfer(&transfer, status, body, at_us) {
             Ok((told, ticket)) => {
                 if !told.outcome.status.is_terminal() {
                     let follow_ups = self.follow_ups.as_mut().expect("answers come by reading");
-                    follow_ups.add(at_us, lane_slot, sent.transfer.id, ticket);
+                    follow_ups.add(at_us, lane_slot, transfer, ticket);
                 }
                 LoadEvent::Transfer(lane_slot, Ok(told))
             }

@@ -11,13 +11,14 @@ use serde::{
     de::{Error, Visitor},
 };
 use smol_str::SmolStr;
-use tollgate_ledger::{Amount, Capture, Kind, Leg, TransferId, WalletId};
+use tollgate_ledger::{Amount, Capture, Kind, Leg, Transfer, TransferId, WalletId};
 use tollgate_wire::{Balance, Ticket};
 
 use super::protocol::Message;
-use crate::history::{Outcome, Sent, Stage, Told, spelling};
+use crate::history::{Failed, Outcome, Sent, Stage, Told, spelling};
 
 const BAD_ANSWER: SmolStr = SmolStr::new_inline("bad_answer");
+const WRONG_ANSWER: SmolStr = SmolStr::new_inline(Failed::WRONG_ANSWER);
 
 pub fn ask_transfer(sent: &Sent, Message { path, body }: &mut Message) {
     let Sent { transfer, tier, downgrade, after, .. } = sent;
@@ -70,8 +71,13 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 #[derive(Deserialize)]
 struct Decided<'a> {
+    #[serde(borrow)]
+    id: Option<Text<'a>>,
+    from: Option<Number>,
+    to: Option<Number>,
+    amount: Option<Number>,
     #[serde(default)]
-    legs: Vec<Outcome>,
+    legs: Vec<DecidedLeg>,
     status: Stage,
     reason: Option<SmolStr>,
     #[serde(default, with = "spelling::optional_id")]
@@ -84,6 +90,28 @@ struct Decided<'a> {
 }
 
 #[derive(Deserialize)]
+struct DecidedLeg {
+    to: Number,
+    amount: Number,
+    status: Stage,
+    reason: Option<SmolStr>,
+}
+
+impl Decided<'_> {
+    /// Whether anything that it repeats of its request is not so in `asked`.
+    fn contradicts(&self, asked: &Transfer) -> bool {
+        let differs = |said: Option<Number>, ours| said.is_some_and(|it| Some(it.0) != ours);
+        let said_legs = self.legs.iter().map(|leg| (leg.to.0, leg.amount.0));
+        let legs = asked.legs().iter().map(|leg| (leg.to.get(), leg.amount.0));
+        self.id.as_ref().is_some_and(|Text(id)| !id.parse().is_ok_and(|id| asked.id == id))
+            || differs(self.from, asked.payer().map(WalletId::get))
+            || differs(self.to, asked.payee().map(WalletId::get))
+            || differs(self.amount, Some(asked.amount.0))
+            || !(self.legs.is_empty() || said_legs.eq(legs))
+    }
+}
+
+#[derive(Deserialize)]
 struct Problem {
     code: SmolStr,
     effect: Option<SmolStr>,
@@ -92,16 +120,22 @@ struct Problem {
 /// An error is its code, and whether it surely had no effect.
 pub type Posted = Result<(Told, Option<Ticket>), (SmolStr, bool)>;
 
-pub fn read_transfer(status: u16, body: &[u8], at_us: u64) -> Posted {
-    decode_transfer(status, body, at_us).unwrap_or(Err((BAD_ANSWER, false)))
+pub fn read_transfer(asked: &Transfer, status: u16, body: &[u8], at_us: u64) -> Posted {
+    decode_transfer(asked, status, body, at_us).unwrap_or(Err((BAD_ANSWER, false)))
 }
 
-fn decode_transfer(status: u16, body: &[u8], at_us: u64) -> Result<Posted> {
+fn decode_transfer(asked: &Transfer, status: u16, body: &[u8], at_us: u64) -> Result<Posted> {
     if status != 200 {
         let Problem { code, effect } = parse(body)?;
         return Ok(Err((code, effect.as_deref() == Some("none"))));
     }
-    let Decided { status, reason, caused_by, downgraded, ticket, depends_on, legs } = parse(body)?;
+    let decided: Decided = parse(body)?;
+    if decided.contradicts(asked) {
+        return Ok(Err((WRONG_ANSWER, false)));
+    }
+    let Decided { status, reason, caused_by, downgraded, ticket, depends_on, legs, .. } = decided;
+    let of_leg = |leg: DecidedLeg| Outcome { reason: leg.reason, ..leg.status.into() };
+    let legs = legs.into_iter().map(of_leg).collect();
     let ticket: Option<Ticket> =
         ticket.map(|Text(text)| text.parse()).transpose().context("no ticket")?;
     let outcome = Outcome { status, reason, cause: caused_by, legs };
@@ -113,6 +147,7 @@ fn decode_transfer(status: u16, body: &[u8], at_us: u64) -> Result<Posted> {
 
 #[derive(Deserialize)]
 struct Wallet {
+    id: Option<Number>,
     #[serde(deserialize_with = "sum")]
     r#final: Amount,
     #[serde(deserialize_with = "sum")]
@@ -122,6 +157,16 @@ struct Wallet {
     #[serde(with = "spelling::ids")]
     depends_on: Vec<TransferId>,
     closed: bool,
+}
+
+/// A wallet or an amount, which are spelt as a sum is.
+#[derive(Clone, Copy)]
+struct Number(u64);
+
+impl<'de> Deserialize<'de> for Number {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        sum(from).map(|it| Self(it.0))
+    }
 }
 
 /// A sum in an answer, which is a string if it is large.
@@ -148,13 +193,20 @@ fn sum<'de, D: Deserializer<'de>>(from: D) -> Result<Amount, D::Error> {
 }
 
 /// An error is its code.
-pub fn read_balance(status: u16, body: &[u8]) -> Result<Option<Balance>, SmolStr> {
+pub fn read_balance(
+    wallet: WalletId,
+    status: u16,
+    body: &[u8],
+) -> Result<Option<Balance>, SmolStr> {
     if status != 200 {
         let Problem { code, .. } = parse(body).map_err(|_| BAD_ANSWER)?;
         return if code == "not_found" { Ok(None) } else { Err(code) };
     }
-    let Wallet { r#final, reserved, pending, depends_on, closed } =
+    let Wallet { id, r#final, reserved, pending, depends_on, closed } =
         parse(body).map_err(|_| BAD_ANSWER)?;
+    if id.is_some_and(|id| id.0 != wallet.get()) {
+        return Err(WRONG_ANSWER);
+    }
     Ok(Some(Balance { r#final, reserved, pending, depends_on, closed, ..Balance::default() }))
 }
 

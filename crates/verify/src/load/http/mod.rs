@@ -30,7 +30,7 @@ use tokio::{
     task::unconstrained,
     time::{Interval, MissedTickBehavior, interval, timeout},
 };
-use tollgate_ledger::WalletId;
+use tollgate_ledger::{Transfer, WalletId};
 
 use self::{
     follow_ups::FollowUps,
@@ -75,6 +75,10 @@ impl Http {
 
     pub fn send(&mut self, slot: usize, sent: Sent) {
         self.gateways.ask(slot, Question::Transfer(sent));
+    }
+
+    pub fn look_up(&mut self, now_us: u64, slot: usize, transfer: Transfer) {
+        self.follow_ups.add(now_us, slot, transfer, None);
     }
 
     pub fn read(&mut self, slot: usize, wallet: WalletId) {

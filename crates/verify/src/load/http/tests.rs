@@ -198,6 +198,13 @@ async fn requests_of_http2_have_the_bytes_that_the_h2_library_sends() {
     }
 }
 
+#[test]
+fn the_balance_of_another_wallet_is_a_wrong_answer() {
+    let body = br#"{"id":7,"final":1,"reserved":0,"pending":0,"depends_on":[],"closed":false}"#;
+    let error = |wallet| json::read_balance(WalletId::new(wallet).unwrap(), 200, body).err();
+    assert_eq!([error(7), error(8)], [None, Some("wrong_answer".into())]);
+}
+
 /// The answers are more than our window, and their headers more than the table and than a frame.
 #[tokio::test]
 async fn http2_keeps_to_a_gateways_small_windows_few_streams_and_no_table() {
