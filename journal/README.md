@@ -813,3 +813,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [630](bugs/bug-630-gauge-with-whole-seconds.md) | The gauge told nothing where file times have whole seconds |
 | [635](bugs/bug-635-late-first-byte-restarted-the-timer.md) | A late first byte gave a request's head a second minute |
 | [636](bugs/bug-636-bench-passed-a-lost-debit.md) | `bench` and `check` passed a lost fast payment |
+| [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried (partly open) |

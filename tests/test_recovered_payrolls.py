@@ -1,6 +1,7 @@
 """Payrolls whose payer's shard has lost its events, so that their rows are made from credits."""
 
 import json
+import shutil
 from contextlib import contextmanager
 
 import pytest
@@ -10,6 +11,8 @@ from released.fleet import Fleet
 from test_last_recovery import keep_events, post, read_run
 from test_open_bugs import StillOpen, expect
 from test_wallets import finals, restored
+
+from tollgate import new_key
 
 LAST_RUN = ["recover", "part.jsonl", "--past-gaps"]
 LONG = "j" * 64
@@ -195,3 +198,62 @@ def test_an_attempt_that_was_retried_is_not_guessed_to_have_paid(
         new.run("set", "--reset", "recovering")
         assert send(new, 1, 9, name) == 200
         assert finals(new.client(), 2, 9) == [70, 30]
+
+
+def lose_a_later_refund(tmp_path, name, key, bounces, first_attempt):
+    """A row bounces so often, and then pays. The owner's shard loses its events, and the payer's
+    those from the last refund on. The first attempt is "backed up" or "lost"."""
+    row = {"from": 2, "to": 9, "amount": 30} | ({"key": key} if key else {})
+    run, ids = {"name": name, "owner": 1, "rows": [row]}, []
+    with losing(tmp_path, None, kept_shards=[]) as lost:
+        token = lost.report("token", "create", "firm", "--scopes=read,transfer", "--wallets=1,2")
+        with lost.connect(token["token"]) as http:
+            for attempt in range(1, bounces + 1):
+                if attempt == bounces and first_attempt == "backed up":
+                    shutil.rmtree(tmp_path / "backup")
+                    lost.run("backup", "backup")
+                [bounced] = http.post("/v1/runs", json=run).json()["rows"]
+                assert bounced["reason"] == "unknown_payee"
+                ids.append(bounced["id"])
+            lost.run("wallet", "open", "9")
+            assert http.post("/v1/runs", json=run).json()["rows"][0]["status"] == "completed"
+    events = map(json.loads, (tmp_path / "lost/events.jsonl").read_text().splitlines())
+    last = min(it["number"] for it in events if it.get("id") == ids[-1] and it["shard"] == 2)
+
+    def is_kept(event):
+        is_lost = first_attempt == "lost" and event.get("id") == ids[0]
+        return event["shard"] == 0 or (
+            event["shard"] == 2 and event["number"] <= last and not is_lost
+        )
+
+    keep_events(tmp_path, is_kept)
+
+
+def recovered_finals(tmp_path):
+    with restored(tmp_path) as new:
+        new.run(*LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        return finals(new.client(), 2, 9)
+
+
+@pytest.mark.parametrize(
+    ("name", "key", "bounces", "first_attempt"),
+    [
+        ("jan", None, 2, "backed up"),
+        ("jan", LONG, 3, "backed up"),
+        ("jan", "own", 2, "lost"),
+        (new_key(), None, 2, "lost"),
+    ],
+    ids=["plain keys", "own keys that are hashed", "own keys", "dated keys"],
+)
+def test_nor_is_a_later_attempt_that_was_retried(tmp_path, name, key, bounces, first_attempt):
+    """Bug 637."""
+    lose_a_later_refund(tmp_path, name, key, bounces, first_attempt)
+    assert recovered_finals(tmp_path) == [70, 30]
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="open, bug 637")
+def test_nor_is_a_hashed_attempt_whose_own_first_key_is_lost(tmp_path):
+    """Nothing that is left has the key from which the others are derived."""
+    lose_a_later_refund(tmp_path, "jan", LONG, 2, "lost")
+    expect(recovered_finals(tmp_path) == [70, 30], "a guess pays it again")

@@ -52,6 +52,12 @@ impl<'a> Plan<'a> {
             paid: BTreeMap::new(),
         };
         plan.read_lanes()?;
+        plan.retries.trace_payments();
+        for fact in plan.runs.values() {
+            if let RunEntry::Row(row) = &fact.entry {
+                plan.retries.note_row(&fact.run, row);
+            }
+        }
         for fact in &plan.input.wallets {
             plan.wallets.note_openings(fact)?;
             plan.wallets.note_closing(fact, Witness::Export, 0);
@@ -161,6 +167,11 @@ impl<'a> Plan<'a> {
         &mut self,
     ) -> impl Iterator<Item = (&(TransferId, u8), &mut Option<Amount>)> {
         self.paid.iter_mut().filter(|(_, paid)| paid.is_none())
+    }
+
+    /// Tell it the first keys of rows that only the restored cluster has, or that a run's name gives.
+    pub fn retries(&mut self) -> &mut Retries {
+        &mut self.retries
     }
 
     pub fn gaps(&self) -> &[Gap] {

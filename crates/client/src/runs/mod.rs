@@ -33,7 +33,7 @@ use tollgate_wire::Refusal;
 
 use self::{driver::Driver, requests::Requests};
 pub use self::{
-    keys::likely_run_of,
+    keys::{likely_first_keys, likely_run_of},
     origin::{Origin, run_of},
     report::{Report, RowReport, RowState, Stop},
 };

@@ -334,6 +334,11 @@ impl Client {
         Ok(run.rows_lacked(paid).await?.into_iter().map(|it| it.payment.id).collect())
     }
 
+    /// During a recovery, gives the rows that a run has recorded, with the withdrawn ones.
+    pub async fn recorded_rows(&self, id: &RunId) -> Result<Vec<RunRow>, Error> {
+        Ok(self.review_run(id).await?.rows.into_values().collect())
+    }
+
     async fn review_run<'a>(&'a self, id: &'a RunId) -> Result<Recorded<'a>, Error> {
         let requests = Requests { client: self, observer: &() };
         let mut run = Recorded { is_for_recovery: true, ..Recorded::new(requests, id) };
