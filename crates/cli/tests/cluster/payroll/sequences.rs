@@ -62,6 +62,8 @@ struct Bureau {
     bounced: HashMap<TransferId, Paid>,
     /// The payee and amount of each row that a run has been given with `again`, or had before another rightly paid it.
     leaves: HashSet<(RunId, Option<WalletId>, Amount)>,
+    /// The other runs' payments that the clerk could not read when it recorded their like in a run.
+    unseen: HashSet<(RunId, TransferId)>,
     /// The rows that each run has recorded.
     recorded: Vec<Paid>,
     story: Vec<String>,
@@ -104,6 +106,7 @@ impl Bureau {
             files: HashMap::new(),
             paid: HashMap::new(),
             leaves: HashSet::new(),
+            unseen: HashSet::new(),
             story: vec![format!("seed {seed}")],
         }
     }
@@ -267,10 +270,10 @@ impl Bureau {
         for row in report.rows.iter().filter(|it| is_recorded && !it.state.is_paid()) {
             let unpaid = || Paid { run: run.clone(), row: row.payment.clone() };
             // Bug 623, which is open: a row that the clerk has recorded is not compared again.
-            let mut hidden = self.paid.values().filter(|it| it.row.id.wallet == self.payers[2]);
-            if by_clerk && hidden.any(|it| is_alike(&it.row, &row.payment)) {
-                self.leaves.insert((run.clone(), row.payment.payee(), row.payment.amount));
-            }
+            let is_hidden = |it: &&Paid| by_clerk && it.row.id.wallet == self.payers[2];
+            let hidden = self.paid.values().filter(is_hidden);
+            let likes = hidden.filter(|it| it.run != *run && is_alike(&it.row, &row.payment));
+            self.unseen.extend(likes.map(|it| (run.clone(), it.row.id.clone())));
             self.recorded.push(unpaid());
             if matches!(row.state, RowState::Sent(_)) {
                 self.bounced.insert(row.payment.id.clone(), unpaid());
@@ -317,7 +320,8 @@ impl Bureau {
             it.run.owner == run.id.owner
                 || it.run.name == run.id.name && it.row.id.wallet == row.id.wallet
         };
-        let is_repeat = others.into_iter().filter(may_be_same).any(is_rival);
+        let is_seen = |it: &&Paid| !self.unseen.contains(&(run.id.clone(), it.row.id.clone()));
+        let is_repeat = others.into_iter().filter(may_be_same).filter(is_seen).any(is_rival);
         // A row that was recorded with `again` may be finished without it.
         let has_leave = self.leaves.contains(&(run.id.clone(), row.payee(), row.amount));
         self.require(has_leave || !is_repeat, "a row is paid again under another name or owner");
