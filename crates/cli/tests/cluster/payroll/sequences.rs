@@ -340,8 +340,8 @@ impl Bureau {
     }
 
     /// Forgets the payments that a disaster has taken, and adds those that its recovery has made on a guess, which
-    /// the `events` must not disprove. Their runs must have them all.
-    async fn take_stock(&mut self, client: &Client, events: &str) {
+    /// the `attempts` must not disprove. Their runs must have them all.
+    async fn take_stock(&mut self, client: &Client, attempts: &Attempts) {
         let bounced = HashSet::<_>::from_iter(self.bounced.keys().cloned());
         self.paid.extend(self.bounced.drain());
         for id in Vec::from_iter(self.paid.keys().cloned()) {
@@ -354,10 +354,7 @@ impl Bureau {
                 self.paid.remove(&id);
             } else if bounced.contains(&id) {
                 self.story.push(format!("a guess has paid {id}"));
-                // Anybody may cancel a key, so only a run's record or its payment is proof.
-                let next = format!("\"{id}.try2\"");
-                let is_retried =
-                    events.lines().any(|it| it.contains(&next) && it.contains("\"run\""));
+                let is_retried = attempts.is_retried(&self.paid[&id].run, &id);
                 self.require(!is_retried, "a recovery has paid an attempt that was retried");
             }
         }
@@ -370,6 +367,50 @@ impl Bureau {
             let paid = self.paid.values().filter(|it| it.run == *run);
             self.require(known.count() == paid.count(), &format!("run {run} lacks a paid row"));
         }
+    }
+}
+
+/// The attempts at rows before a disaster.
+#[derive(Default)]
+struct Attempts {
+    /// Each one's first key and number, by all the events.
+    places: HashMap<(RunId, TransferId), (Key, u32)>,
+    /// Those since the backup whose record or payment has survived. Anybody may cancel a key, so that does not count.
+    survivors: HashSet<(RunId, TransferId)>,
+}
+
+impl Attempts {
+    fn read(folder: &Path, begun: &[u64]) -> Self {
+        let events = |name| {
+            let text = fs::read_to_string(folder.join(name)).unwrap_or_default();
+            Vec::from_iter(text.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()))
+        };
+        let attempt = |event: &Value| {
+            let is_record = event["type"] == "run";
+            let (run, row) =
+                if is_record { (event, &event["row"]) } else { (&event["run"], event) };
+            let owner = run["owner"].as_u64().and_then(WalletId::new);
+            let run = RunId { owner, name: run["name"].as_str()?.parse().unwrap() };
+            Some((run, row["id"].as_str()?.parse().unwrap()))
+        };
+        let mut this = Self::default();
+        for event in events("export/events.jsonl") {
+            let first = event["row"]["first_key"].as_str().map(|it| it.parse().unwrap());
+            let place = first.zip(event["row"]["attempt"].as_u64().map(|it| it as u32));
+            this.places.extend(attempt(&event).zip(place));
+        }
+        for event in events("part.jsonl") {
+            let [shard, number] = ["shard", "number"].map(|it| event[it].as_u64().unwrap());
+            this.survivors.extend(attempt(&event).filter(|_| number > begun[shard as usize]));
+        }
+        this
+    }
+
+    /// Whether what has survived shows that the `run` went on from this attempt to the next.
+    fn is_retried(&self, run: &RunId, id: &TransferId) -> bool {
+        let (first, attempt) = &self.places[&(run.clone(), id.clone())];
+        let next = TransferId { wallet: id.wallet, key: first.of_attempt(attempt + 1) };
+        self.survivors.contains(&(run.clone(), next))
     }
 }
 
@@ -460,8 +501,8 @@ async fn no_row_is_paid_twice_or_called_paid_in_vain() {
         if turn < DISASTERS {
             dev = suffer_disaster(dev, &folder, &begun, &mut random).await;
         }
-        let events = fs::read_to_string(folder.join("part.jsonl")).unwrap_or_default();
-        join_all(bureaus.iter_mut().map(|it| it.take_stock(&dev.client, &events))).await;
+        let attempts = Attempts::read(&folder, &begun);
+        join_all(bureaus.iter_mut().map(|it| it.take_stock(&dev.client, &attempts))).await;
     }
     let paid = bureaus.iter().map(|it| it.paid.len() as u64).sum::<u64>();
     assert!(paid > 4 * BUREAUS, "only {paid} rows were paid, so most commands were refused");
