@@ -814,3 +814,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [635](bugs/bug-635-late-first-byte-restarted-the-timer.md) | A late first byte gave a request's head a second minute |
 | [636](bugs/bug-636-bench-passed-a-lost-debit.md) | `bench` and `check` passed a lost fast payment |
 | [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried (partly open) |
+| [638](bugs/bug-638-namesake-in-a-dropped-payer.md) | An amendment missed a namesake in the payer that it dropped |

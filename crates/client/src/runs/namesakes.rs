@@ -32,7 +32,9 @@ impl Plan {
         if open.is_empty() {
             return Ok(None);
         }
-        let payers = BTreeSet::from_iter(run.rows.iter().map(|it| it.from));
+        // The `holds` also have the payers that an amendment drops.
+        let payers = run.rows.iter().map(|it| it.from).chain(holds.keys().copied());
+        let payers = BTreeSet::from_iter(payers);
         let find = |payer| async move {
             let mut seen = HashSet::from([run.id.owner]);
             let begun = claims::begun(requests, (payer, &run.id.name)).await?;

@@ -244,6 +244,16 @@ async fn a_namesake_in_one_payer_is_asked_about_the_rows_of_all() {
 }
 
 #[tokio::test]
+async fn a_namesake_in_a_payer_that_an_amendment_drops_is_still_asked() {
+    let bureau = Bureau::new().await;
+    bureau.pay_rows("90,900001,30\n", "--key jan --owner 1").await.says(0, "paid now: 1");
+    bureau.pay_rows("90,900002,5\n", "--key jan --owner 2").await.says(0, "paid now: 1");
+    let (rows, flags) = ("91,900002,5\n91,900001,30\n", "--key jan --owner 2 --amend");
+    bureau.pay_rows(rows, flags).await.says(3, "row 2  repeat");
+    assert_eq!(finals(&bureau.0, 2).await, [30, 5]);
+}
+
+#[tokio::test]
 async fn of_two_namesakes_that_begin_together_at_most_one_pays_a_row() {
     let (bureau, file) = (Bureau::new().await, File::new());
     for name in 1..=20 {
