@@ -815,3 +815,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [636](bugs/bug-636-bench-passed-a-lost-debit.md) | `bench` and `check` passed a lost fast payment |
 | [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried (partly open) |
 | [638](bugs/bug-638-namesake-in-a-dropped-payer.md) | An amendment missed a namesake in the payer that it dropped |
+| [639](bugs/bug-639-unfunded-run-is-no-namesake.md) | A run that lacked funds is no namesake (open) |

@@ -253,6 +253,18 @@ async fn a_namesake_in_a_payer_that_an_amendment_drops_is_still_asked() {
     assert_eq!(finals(&bureau.0, 2).await, [30, 5]);
 }
 
+/// Bug 639, which is open.
+#[tokio::test]
+#[should_panic(expected = "it is paid again")]
+async fn a_run_that_lacked_funds_is_a_namesake_for_the_rows_that_a_program_has_paid() {
+    let bureau = Bureau::new().await;
+    bureau.0.run("transfer --from 90 --to 900001 --amount 30 --key z1").await.says(0, "");
+    let ran = bureau.pay("to,amount,key\n900001,30,z1\n900002,5000,z2\n", "--owner 1").await;
+    assert_ne!(ran.code, Some(0));
+    bureau.pay("to,amount\n900001,30\n", "--owner 2").await;
+    assert_eq!(finals(&bureau.0, 1).await, [30], "it is paid again");
+}
+
 #[tokio::test]
 async fn of_two_namesakes_that_begin_together_at_most_one_pays_a_row() {
     let (bureau, file) = (Bureau::new().await, File::new());
