@@ -1,0 +1,9 @@
+# Bug 644: TypeScript's events dropped `kept`
+
+**Found by** an independent tester of the recovery's fixes (a model).
+
+**How it showed.** Events that were saved from the TypeScript client's `events()` still had the gap of [bug 629](bug-629-kept-ids-made-a-gap.md).
+
+**Cause.** Its schema of a `cursor` message has no `kept`, and strips unknown fields.
+
+**Still open.** Recover from an export, or use `--past-gaps`.
