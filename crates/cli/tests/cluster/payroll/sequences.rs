@@ -408,7 +408,10 @@ impl Attempts {
 
     /// Whether what has survived shows that the `run` went on from this attempt to the next.
     fn is_retried(&self, run: &RunId, id: &TransferId) -> bool {
-        let (first, attempt) = &self.places[&(run.clone(), id.clone())];
+        // The export need not have its record, and then nothing shows a retry.
+        let Some((first, attempt)) = self.places.get(&(run.clone(), id.clone())) else {
+            return false;
+        };
         let next = TransferId { wallet: id.wallet, key: first.of_attempt(attempt + 1) };
         self.survivors.contains(&(run.clone(), next))
     }
