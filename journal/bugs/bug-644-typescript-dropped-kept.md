@@ -6,4 +6,8 @@
 
 **Cause.** Its schema of a `cursor` message has no `kept`, and strips unknown fields.
 
-**Still open.** Recover from an export, or use `--past-gaps`.
+**Fix.** The schema has `kept`.
+
+**Test.** "a cursor names the event that only a recovery needs", in `recovery.test.ts`.
+
+**Cost.** None.

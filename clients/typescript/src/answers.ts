@@ -284,7 +284,19 @@ export const streamEvent = z.discriminatedUnion("type", [
   runEvent,
   z.object({ type: z.literal("term"), term: count, shard: count, number: count, at_ms: count }),
   z.object({ type: z.literal("stalled"), shard: count }),
-  z.object({ type: z.literal("cursor") }),
+  z.object({
+    type: z.literal("cursor"),
+    /** An event that only `tollgate recover` needs, which would take its number for a gap. */
+    kept: z
+      .object({
+        type: z.literal("kept"),
+        transfer: text,
+        shard: count,
+        number: count,
+        at_ms: count,
+      })
+      .optional(),
+  }),
 ]);
 /** Store `cursor` along with what the event made you do, and resume from it. */
 export type StreamEvent = z.infer<typeof streamEvent> & { cursor: string };

@@ -80,6 +80,16 @@ test("calls that wait for one shard keep no other call waiting", async () => {
   await ended;
 });
 
+test("a cursor names the event that only a recovery needs", async () => {
+  const kept = { type: "kept", transfer: "1:k", shard: 0, number: 7, at_ms: 9 };
+  const url = await serve((_, response) => {
+    response.writeHead(200, { "content-type": "text/event-stream" });
+    response.end(`id: c\nevent: cursor\ndata: ${JSON.stringify({ type: "cursor", kept })}\n\n`);
+  });
+  const events = await take(connect({ url }).events(), 1);
+  assert.deepEqual(events, [{ type: "cursor", kept, cursor: "c" }]);
+});
+
 test("a stream whose only gateway dies resumes from its cursor", async () => {
   const url = await serve((request, response) => {
     const id = request.url?.includes("cursor=first") ? "second" : "first";
