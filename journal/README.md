@@ -816,8 +816,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried (partly open) |
 | [638](bugs/bug-638-namesake-in-a-dropped-payer.md) | An amendment missed a namesake in the payer that it dropped |
 | [639](bugs/bug-639-unfunded-run-is-no-namesake.md) | A run that lacked funds is no namesake (open) |
-| [640](bugs/bug-640-recent-hold-left-out.md) | The last run leaves out a recent hold that has its money (open) |
+| [640](bugs/bug-640-recent-hold-left-out.md) | The last run leaves out a recent hold that has its money |
 | [641](bugs/bug-641-recent-refund-left-out.md) | The last run leaves out a recent refund that only its payee has recorded (open) |
-| [642](bugs/bug-642-recent-forced-payment-made-a-debt.md) | A recent forced payment put a wallet into debt, unnamed (open) |
+| [642](bugs/bug-642-recent-forced-payment-made-a-debt.md) | A recent forced payment put a wallet into debt, unnamed (partly open) |
 | [643](bugs/bug-643-retry-from-another-payer.md) | The last run paid a row that another payer had retried (open) |
-| [644](bugs/bug-644-typescript-dropped-kept.md) | TypeScript's events dropped `kept` (open) |
+| [644](bugs/bug-644-typescript-dropped-kept.md) | TypeScript's events dropped `kept` |

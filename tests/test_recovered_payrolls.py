@@ -257,3 +257,29 @@ def test_nor_is_a_hashed_attempt_whose_own_first_key_is_lost(tmp_path):
     """Nothing that is left has the key from which the others are derived."""
     lose_a_later_refund(tmp_path, "jan", LONG, 2, "lost")
     expect(recovered_finals(tmp_path) == [70, 30], "a guess pays it again")
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="open, bug 643")
+def test_nor_is_an_attempt_that_another_payer_has_retried(tmp_path):
+    """Without the run's record, the attempts look like two rows from two payers."""
+    with losing(tmp_path, None, kept_shards=[]) as lost:
+        token = lost.report("token", "create", "firm", "--scopes=read,transfer", "--wallets=1,2,6")
+        post(lost, "issues", key="funds", to=6, amount=100)
+        run, row = {"name": "jan", "owner": 1}, {"to": 9, "amount": 30}
+        with lost.connect(token["token"]) as http:
+            first = run | {"rows": [row | {"from": 2}]}
+            [bounced] = http.post("/v1/runs", json=first).json()["rows"]
+            lost.run("wallet", "open", "9")
+            second = run | {"rows": [row | {"from": 6}], "amend": 1}
+            [paid] = http.post("/v1/runs", json=second).json()["rows"]
+        assert (bounced["reason"], paid["status"]) == ("unknown_payee", "completed")
+    events = map(json.loads, (tmp_path / "lost/events.jsonl").read_text().splitlines())
+    last = min(it["number"] for it in events if it.get("id") == bounced["id"] and it["shard"] == 2)
+    keep_events(
+        tmp_path, lambda it: it["shard"] == 0 or (it["shard"] == 2 and it["number"] <= last)
+    )
+
+    with restored(tmp_path) as new:
+        new.run(*LAST_RUN)
+        new.run("set", "--reset", "recovering")
+        expect(finals(new.client(), 9) == [30], "a guess pays it again")

@@ -17,6 +17,6 @@
 
 - If no follower had anything to ship, an ordinary run names such a debit and exits with 0. Its advice names `--past-gaps`.
 - An outcome of those seconds whose money came from a lost commit is left out and named, however old it is.
-- A hold or a refund of those seconds gets no second try, because later captures and tallies rest on its place. Such a refund is also left out if only its payee has recorded it.
+- A refund of those seconds gets no second try, because later tallies rest on its place. Nor did a hold, until [bug 640](bug-640-recent-hold-left-out.md). Such a refund is also left out if only its payee has recorded it.
 
 **Test.** `the_last_run_applies_each_recent_payment_that_has_its_money_and_lends_to_none`, on seeded histories. It fails with either of the two old rules.

@@ -6,4 +6,8 @@
 
 **Cause.** Payments whose debits are lost come after the lanes, and a hold gets [no second try](bug-627-628-what-is-recent.md), because later captures rest on its place.
 
-**Still open.** Repeat the last run until it recovers nothing more.
+**Fix.** Such a hold is put off like a payment. Its captures and its end do not fit without it, so they follow it. A repeat of the run did just that.
+
+**Test.** `the_last_run_leaves_no_hold_for_its_repeat`.
+
+**Cost.** One more try in each pass, for each hold that lacks its money.

@@ -6,4 +6,6 @@
 
 **Cause.** `apply_recent` skips such a refund, because the tally of a recorded one may have counted it.
 
-**Still open.** The report names both as `left out`. Send them again after the recovery.
+**Still open.** The report names both as `left out`. Send them again after the recovery. A fix must tell whether a recorded tally has counted the refund.
+
+**Test.** `nor_does_it_leave_out_a_refund_that_only_its_payee_has_recorded` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Cause.** `Retries::has_failed` follows a row's attempts within one payer. Without the run's record, the two payments look like two rows of one file, from two payers to one payee.
 
-**Still open.** Check the payments that the report lists as `guessed`.
+**Still open.** Keys and holds are numbered for each payer, so neither tells an amendment from a second row. A guess that the first attempt came back would undo a true row of such a file. As for [bug 637](bug-637-last-run-paid-a-later-attempt.md), a payment would have to name its row. Check the payments that the report lists as `guessed`.
+
+**Test.** `test_nor_is_an_attempt_that_another_payer_has_retried` is expected to fail.

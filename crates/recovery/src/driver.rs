@@ -2,11 +2,11 @@
 
 mod lines;
 
-use std::mem::take;
+use std::{collections::BTreeSet, mem::take};
 
 use anyhow::{Result, bail};
 use foldhash::HashSet;
-use tollgate_ledger::{Fit, Recovered, Step, TransferId, WalletId};
+use tollgate_ledger::{Amount, Fit, Recovered, Step, TransferId, WalletId};
 use tollgate_wire::Recovery;
 
 use self::lines::{Line, Rule};
@@ -26,6 +26,9 @@ const REUSED: &str = "its debit is lost, and another transfer has its ID";
 pub trait Shards {
     /// Sends each shard its [`Request::Recover`](tollgate_wire::Request::Recover), and gives all their replies.
     async fn ask(&mut self, requests: Vec<Vec<(Recovered, bool)>>) -> Result<Vec<Recovery>>;
+
+    /// How much each of these wallets lacks, beyond its overdraft.
+    async fn debts(&mut self, wallets: &[WalletId]) -> Result<Vec<Amount>>;
 
     /// Gives money that is under way a moment to arrive.
     async fn pause(&mut self);
@@ -76,6 +79,7 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
         loose: Loose::new(plan),
         late: Vec::new(),
         late_holds: HashSet::default(),
+        forced: BTreeSet::new(),
         report: Report::default(),
     };
     driver.open_wallets().await?;
@@ -110,6 +114,8 @@ struct Driver<'a, S> {
     late: Vec<Item>,
     /// The holds that those capture, and that must stay active until then.
     late_holds: HashSet<TransferId>,
+    /// The payers of forced payments whose funding may be lost. Their shards take such a debt for an intended one.
+    forced: BTreeSet<WalletId>,
     report: Report,
 }
 
@@ -188,9 +194,10 @@ impl<S: Shards> Driver<'_, S> {
         }
     }
 
-    /// Keeps a recent outcome that does not fit for another try, unless later ones would have to follow it.
+    /// Keeps a recent outcome that does not fit for another try, unless later tallies rest on its place.
+    /// A hold's captures and its end do not fit without it, so they follow it.
     fn put_off(&mut self, item: Item) {
-        if item.is_refund() || item.parts().any(|(_, step)| matches!(step, Step::Held(_))) {
+        if item.is_refund() {
             self.leave_out_recent(&item);
         } else {
             self.late.push(item);
@@ -345,10 +352,15 @@ impl<S: Shards> Driver<'_, S> {
                 self.report.debts.extend(debts);
             }
             if self.report.debts.len() == listed {
-                self.report.debts.sort_unstable();
-                return Ok(());
+                break;
             }
         }
+        self.report.debts.iter().for_each(|(wallet, _)| _ = self.forced.remove(wallet));
+        let forced = Vec::from_iter(take(&mut self.forced));
+        let debts = self.shards.debts(&forced).await?;
+        self.report.debts.extend(forced.into_iter().zip(debts).filter(|(_, it)| !it.is_zero()));
+        self.report.debts.sort_unstable();
+        Ok(())
     }
 
     /// Counts an outcome that will not be tried again.
@@ -363,6 +375,9 @@ impl<S: Shards> Driver<'_, S> {
             Fit::Short | Fit::Refused(_) | Fit::Debts(_) => {
                 return self.report.refused.push((item.name(), self.explain(item, fit)));
             }
+        }
+        if !item.has_place() || self.is_recent(item) || !self.plan.gaps().is_empty() {
+            self.forced.extend(item.forced_payers());
         }
         self.shards.note_recovered(&item.outcome);
     }

@@ -42,6 +42,17 @@ impl Item {
         self.outcome.decisions().count().max(1) as u64
     }
 
+    /// Whether it has a place in a lane.
+    pub fn has_place(&self) -> bool {
+        self.number > 0
+    }
+
+    /// The wallets that it debits whatever they have.
+    pub fn forced_payers(&self) -> impl Iterator<Item = WalletId> {
+        let forced = self.parts().filter(|(it, step)| it.is_forced() && is_accepted(step));
+        forced.map(|(it, _)| it.id.wallet)
+    }
+
     /// Whether no event tells the end of some part.
     pub fn is_endless(&self) -> bool {
         self.parts().any(|(_, step)| matches!(step, Step::Debited(_)))

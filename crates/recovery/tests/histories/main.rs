@@ -291,6 +291,64 @@ fn the_last_run_applies_each_recent_payment_that_has_its_money_and_lends_to_none
     });
 }
 
+/// Bug 642. What had funded such a payment may be lost.
+#[test]
+fn the_last_run_names_the_debt_that_a_recent_forced_payment_leaves() {
+    for_each_seed(|seed, rng| {
+        let history = History::new(rng, false);
+        let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
+        let report = given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+        for (part, step, at_ms) in given.steps().filter(|it| it.0.is_forced()) {
+            let (id, books) = (part.id.wallet, &home(&restored.shards, part.id.wallet).books);
+            if matches!(step, Step::Completed | Step::Debited(_))
+                && at_ms > given.recent_after_ms
+                && status(&restored.shards, &part.part_id()).is_some()
+            {
+                let wallet = books.wallet(id).unwrap();
+                let floor = i128::from(books.bounds(id, wallet).0.min.min(0));
+                let is_named = report.debts.iter().any(|it| it.0 == id);
+                assert!(books.final_balance(id, wallet).0 >= floor || is_named, "wallet {id}");
+            }
+        }
+    });
+}
+
+/// Bug 640. Its money may come from a payment whose debit is lost, and those are tried after the lanes.
+#[test]
+fn the_last_run_leaves_no_hold_for_its_repeat() {
+    for_each_seed(|seed, rng| {
+        let history = History::new(rng, false);
+        let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
+        let mut absent_holds = || {
+            given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+            let holds = given.steps().filter(|it| matches!(it.1, Step::Held(_)));
+            let ids = holds.map(|it| it.0.part_id());
+            Vec::from_iter(ids.filter(|it| status(&restored.shards, it).is_none()))
+        };
+        assert_eq!(absent_holds(), absent_holds());
+    });
+}
+
+#[test]
+#[should_panic(expected = "open, bug 641")]
+fn nor_does_it_leave_out_a_refund_that_only_its_payee_has_recorded() {
+    for seed in 0..500 {
+        let history = History::new(&mut StdRng::seed_from_u64(seed), false);
+        let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
+        given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+        for (part, step, _) in given.steps().filter(|it| it.0.refund_of().is_some()) {
+            let is_only_credited = *step == Step::Credited
+                && part.membership().is_none()
+                && given.steps().filter(|it| it.0.id == part.id).count() == 1;
+            if is_only_credited && status(&restored.shards, &part.part_id()).is_none() {
+                let id = part.id.wallet;
+                let free = home(&restored.shards, id).books.unheld(id);
+                assert!(free < part.amount, "open, bug 641: {part:?} has its money");
+            }
+        }
+    }
+}
+
 #[test]
 fn the_last_run_loses_no_old_outcome_that_is_recorded_and_names_what_it_guesses() {
     for_each_seed(|seed, rng| {

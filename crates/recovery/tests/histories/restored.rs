@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tollgate_ledger::{Op, Recovered, ShardId, Stage, VERSION_20};
+use tollgate_ledger::{Amount, Op, Recovered, ShardId, Stage, VERSION_20, WalletId};
 use tollgate_recovery::Shards;
 use tollgate_wire::{RECOVERY_WORK_MAX, Recovery};
 
-use crate::lost::{START_MS, Shard};
+use crate::lost::{START_MS, Shard, home};
 
 /// Far fewer than a leader lists, so that short histories have channels which are listed in part.
 const LISTED_MAX: usize = 4;
@@ -105,6 +105,17 @@ impl Shards for Restored {
             self.freed.clear();
         }
         Ok(replies)
+    }
+
+    async fn debts(&mut self, wallets: &[WalletId]) -> Result<Vec<Amount>> {
+        let debt = |&id: &WalletId| {
+            let books = &home(&self.shards, id).books;
+            let Some(wallet) = books.wallet(id) else { return Amount::ZERO };
+            let held: i128 = books.holds_of(id, None).map(|it| i128::from(it.remaining.0)).sum();
+            let lacked = Amount::clamped(held - books.final_balance(id, wallet).0);
+            lacked.beyond(books.bounds(id, wallet).0.overdraft())
+        };
+        Ok(wallets.iter().map(debt).collect())
     }
 
     async fn pause(&mut self) {

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use tollgate_client::Client;
-use tollgate_ledger::{Books, Recovered, ShardId, Tier, VERSION_20, Version};
+use tollgate_ledger::{Amount, Books, Recovered, ShardId, Tier, VERSION_20, Version, WalletId};
 use tollgate_local::Remote;
 use tollgate_recovery::{Plan, Shards};
-use tollgate_wire::{Recovery, Refusal, Reply, Request};
+use tollgate_wire::{Balance, Recovery, Refusal, Reply, Request};
 
 use super::runs::PaidRows;
 use crate::{commands::upgrade, output::note};
@@ -78,6 +78,14 @@ impl Shards for Restored<'_> {
             }
         };
         try_join_all((0..).zip(requests).map(ask)).await
+    }
+
+    async fn debts(&mut self, wallets: &[WalletId]) -> Result<Vec<Amount>> {
+        let debt = |it: Balance| {
+            Amount::clamped(i128::from(it.held.0) - it.signed().0).beyond(it.bounds.overdraft())
+        };
+        let balances = self.client.balances(wallets.iter().copied()).await?;
+        Ok(balances.into_iter().map(|it| it.map_or(Amount::ZERO, debt)).collect())
     }
 
     async fn pause(&mut self) {
