@@ -37,6 +37,8 @@ pub struct Horizon {
     /// Every event that was forgotten before version 18 has an earlier time than this.
     pub(crate) skewed_until_ms: u64,
     pub(crate) shelf: Option<Shelf>,
+    /// Oldest first. Each is followed by events that were forgotten without being stored.
+    pub(crate) closed_shelves: Vec<Shelf>,
 }
 
 /// The events through this one, and their IDs, are dated no later than this.
@@ -91,6 +93,7 @@ impl Books {
     pub(crate) fn forget(&mut self, before_ms: u64, leaders_ms: u64) {
         let now_ms = if self.version() >= VERSION_18 { self.clock_ms() } else { leaders_ms };
         self.front.horizon.raise(before_ms, now_ms, self.front.last_event);
+        self.close_outrun_shelf();
     }
 
     /// Whether this payment or the tally of its refunds may have been forgotten, or its key has expired.
@@ -196,8 +199,6 @@ impl Horizon {
         if let Some(last) = self.milestones.drain(..passed).next_back() {
             self.forgotten = last.event;
         }
-        // A history with a gap would give wrong balances, and let a payment be refunded again.
-        self.shelf.take_if(|it| it.through < self.forgotten);
     }
 
     fn add(&mut self, new: Milestone) {

@@ -98,6 +98,7 @@ impl Op {
             | Self::Act(_)
             | Self::Store(_)
             | Self::Shelf(_)
+            | Self::StoreLag(_)
             | Self::Succeed(..) => true,
         }
     }
@@ -257,6 +258,7 @@ impl Front {
             file_settings: _,
             stage: _,
             store: _,
+            store_lags_from_ms: _,
         } = self;
         let parent = mem::replace(shard, own);
         let parent_of = |peer: ShardId| peer % fork.shards;

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use crate::{
     Archive, Books, Breach, Event, Fact, Horizon, Mark, Query, Step, Tally, TransferId, VERSION_19,
-    books::require,
+    VERSION_20, books::require,
 };
 
-/// Consecutive events that are in an object store. They reach at least as far as the books have forgotten.
+/// Consecutive events that are in an object store. They reach at least as far as the books have forgotten, unless
+/// the shelf is [closed](Books::closed_shelves).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shelf {
     /// The events through this one were forgotten before the shelf was opened.
@@ -57,7 +58,32 @@ impl Books {
         self.horizon().shelf.as_ref()
     }
 
-    /// The events through this number can no longer be read, from an archive or from the shelf.
+    /// The shelves that a detached store has left, oldest first. A gap follows each, so nothing that may have changed
+    /// since can be learnt there, such as how much of a payment has been refunded.
+    pub fn closed_shelves(&self) -> &[Shelf] {
+        &self.horizon().closed_shelves
+    }
+
+    /// Ends the shelf if events have been forgotten beyond it. Before version 20, it is then given up.
+    pub(crate) fn close_outrun_shelf(&mut self) {
+        let keeps = self.version() >= VERSION_20;
+        let Horizon { shelf, forgotten, closed_shelves, .. } = &mut self.front.horizon;
+        let closed = shelf.take_if(|it| it.through < *forgotten);
+        closed_shelves.extend(closed.filter(|it| keeps && it.after < it.through));
+    }
+
+    /// The time from which the store lacks commits, as a leader has last recorded it. It is 0 if the store keeps up.
+    pub fn store_lags_from_ms(&self) -> u64 {
+        self.front.store_lags_from_ms
+    }
+
+    pub(crate) fn set_store_lag(&mut self, from_ms: u64) -> Result<(), Breach> {
+        require(self.version() >= VERSION_20, "a store's lag before version 20")?;
+        self.front.store_lags_from_ms = from_ms;
+        Ok(())
+    }
+
+    /// The events after this number can all be read, from an archive or from the shelf.
     pub fn gone(&self) -> u64 {
         self.shelf().map_or(self.horizon().forgotten(), |it| it.after)
     }
@@ -99,7 +125,7 @@ impl Books {
 
     /// Takes the text of an [`Op::Store`](crate::Op::Store), which is empty if the store is detached.
     pub(crate) fn set_store(&mut self, text: &str) {
-        self.front.store = Some(text.into());
+        (self.front.store, self.front.store_lags_from_ms) = (Some(text.into()), 0);
         if !text.is_empty() {
             // Before version 19 there is no shelf to open.
             _ = self.shelve(&ShelfStep::Open);

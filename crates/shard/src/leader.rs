@@ -841,6 +841,7 @@ impl Leader {
             | Op::Forget(_)
             | Op::Pace(_)
             | Op::Shelf(_)
+            | Op::StoreLag(_)
             | Op::Doubt
             | Op::EndDoubt(_)
             | Op::Keep(..)

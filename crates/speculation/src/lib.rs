@@ -455,6 +455,7 @@ impl Speculation {
             | Op::SealKey(..)
             | Op::Store(_)
             | Op::Shelf(_)
+            | Op::StoreLag(_)
             | Op::Grant(_)
             | Op::By(_)
             | Op::Limit(..)

@@ -77,6 +77,8 @@ struct StoredHorizon {
     unnamed: crate::kept::Unnamed,
     #[serde(skip)]
     shelf: Option<crate::Shelf>,
+    #[serde(skip)]
+    closed_shelves: Vec<crate::Shelf>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -73,6 +73,7 @@ enum StoredOp {
     Store(String),
     Bound(WalletId, crate::Bounds),
     Shelf(Box<crate::ShelfStep>),
+    StoreLag(u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -64,7 +64,9 @@ mod tag {
     pub const RESHARDING: Tag = 35;
     pub const FILE_SETTINGS: Tag = 41;
     pub const STORE: Tag = 45;
+    pub const STORE_LAG: Tag = 46;
     pub const SHELF: Tag = 47;
+    pub const CLOSED_SHELVES: Tag = 48;
     pub const INHERITED_ASSETS: Tag = 54;
     pub const REQUESTER: Tag = 21;
     pub const ADMIN_ACTS: Tag = 22;
@@ -187,6 +189,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref overrides,
         ref file_settings,
         ref store,
+        ref store_lags_from_ms,
         ref stage,
         ref shared_chains,
         ref term_starts,
@@ -222,7 +225,9 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::OVERRIDES, overrides);
     page.put(tag::FILE_SETTINGS, file_settings);
     page.put(tag::STORE, store);
+    page.put(tag::STORE_LAG, store_lags_from_ms);
     page.put(tag::SHELF, &horizon.shelf);
+    page.put(tag::CLOSED_SHELVES, &horizon.closed_shelves);
     page.put(tag::STAGE, stage);
     page.put(tag::SHARED_CHAINS, shared_chains);
     page.put(tag::TERM_STARTS, term_starts);
@@ -263,6 +268,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
             skewed_until_ms,
             unnamed,
             shelf,
+            closed_shelves: page.take(tag::CLOSED_SHELVES)?,
             ..page.take(tag::HORIZON)?
         },
         secret: page.take(tag::SECRET)?,
@@ -273,6 +279,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         overrides: page.take(tag::OVERRIDES)?,
         file_settings: page.take(tag::FILE_SETTINGS)?,
         store: page.take(tag::STORE)?,
+        store_lags_from_ms: page.take(tag::STORE_LAG)?,
         stage: page.take(tag::STAGE)?,
         shared_chains: page.take(tag::SHARED_CHAINS)?,
         term_starts: page.take(tag::TERM_STARTS)?,

@@ -260,3 +260,27 @@ fn an_ancestor_keeps_its_bytes_and_waits_for_version_20() {
     let pages = Vec::from_iter((0..PAGES).map(|it| books.page(it)));
     assert_eq!(bind(&pages).unwrap().0.ancestors(), books.ancestors());
 }
+
+#[test]
+fn a_stores_lag_and_a_closed_shelf_keep_their_bytes_and_wait_for_version_20() {
+    use tollgate_ledger::{Op, ShelfStep, Stage, VERSION_19, VERSION_20};
+    assert_eq!(postcard::to_stdvec(&Op::StoreLag(7)).unwrap(), [42, 7]);
+    let open = |wallet: &str| Op::Open(vec![wallet.parse().unwrap()]);
+    let stored = ShelfStep::Extend { after: 0, through: 1, until_ms: 4, catalogue: [9].into() };
+    let attached = [Op::Store("a".into()), open("1"), Op::Shelf(stored.into()), open("2")];
+    let detached = [Op::Store(String::new()), Op::Forget(1), open("3"), Op::Forget(8)];
+    for version in [VERSION_19, VERSION_20] {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        let upgrade = [Op::Upgrade(Stage::at(version))];
+        for (at_ms, op) in (1..).zip(upgrade.iter().chain(&attached).chain(&detached)) {
+            books.apply(op, at_ms, &mut archive).unwrap();
+        }
+        let is_new = version == VERSION_20;
+        assert_eq!(books.apply(&Op::StoreLag(7), 9, &mut archive).is_ok(), is_new);
+        let sections = [46, 1, 7, 48, 10, 1, 0, 1, 4, 1, 9, 0, 0, 0, 1];
+        assert_eq!(books.page(0).windows(sections.len()).any(|it| it == sections), is_new);
+        assert_eq!((books.shelf(), books.closed_shelves().len()), (None, usize::from(is_new)));
+        let pages = Vec::from_iter((0..PAGES).map(|it| books.page(it)));
+        assert!(bind(&pages).unwrap().0 == books);
+    }
+}
