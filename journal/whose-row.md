@@ -28,6 +28,21 @@ A payment from before version 20 names no run, and its hold still decides. A hol
 
 `client/src/runs/origin.rs` has that whole rule, for the driver and for `recover`.
 
+## Which attempt at which row
+
+The last run of `recover` guesses the end of a payment that no event tells. It must not credit one whose row has been paid by a later attempt. It first linked attempts by their keys, and failed three times: bugs [620](bugs/bug-620-last-run-paid-a-retried-attempt.md), [637](bugs/bug-637-last-run-paid-a-later-attempt.md) and [643](bugs/bug-643-retry-from-another-payer.md).
+
+**Now a payment names a row's number and its turn, which proves that every lower turn of that number has failed.** `client/src/runs/turns.rs` derives both from the run's revisions, so the record has no new form. A retry raises the turn. A row that an amendment adds takes the number of a withdrawn one: its like if there is one, else one with its payee, else one with its amount and reference, else any. Any choice is sound, since a row is withdrawn only once all its attempts have failed. A row that comes back after another has taken its number names that old turn too.
+
+| Option | Why not |
+|---|---|
+| Name the previous attempt's ID | An attempt that bounced leaves no event on its payee's shard, so the chain breaks. It also shows the payee another payer's ID. |
+| Name the row's first ID, or its hash | It is free for first attempts. But a payee who replaces another could guess that one's wallet from it. |
+| Number the rows from 1 | Each payee learns a lower bound of the payroll's size. |
+| Derive the number from a hash of the rows | In a payroll of two, each payee could search for the other's salary. So a draft's number is now random, and an interrupted command stores its pages again. |
+
+Two cases remain. A draft that the command of version 19 recorded still has such a hash, if this release pays its rows. And after a disaster has taken amendments, a later turn can be lower than a lost one. If a second disaster takes that payment's end, it is guessed to have come back, and the run shows it as unpaid.
+
 ## What was considered
 
 | Option | Why not |

@@ -6,15 +6,8 @@
 
 **Cause.** The fix of [bug 620](bug-620-last-run-paid-a-retried-attempt.md) learned which row an attempt belongs to only from its record or its predecessor's failure, and only if those came after the backup. Otherwise it took `X.try2` for a first key, and looked for `X.try2.try2`. The checker of `payroll::sequences` made the same mistake, so it reached the case and said nothing.
 
-**Fix.** `recovery/src/retries.rs` traces attempts from every key that can be a row's first:
+**Fix.** A payment [says which attempt at which row it is](../whose-row.md#which-attempt-at-which-row). The first fix traced attempts from every key that could be a row's first: those in the records, those that `X.tryN` spells, and those that the run's name gives. It could not link the hashed keys of a row whose own first key was lost, and has been deleted.
 
-- those in the records of the events, and of the restored cluster;
-- that of each payment which names a run;
-- the `X` of a key `X.tryN`, unless the run has recorded that as a first key;
-- those that the run's name gives for the payee, since dated keys are all hashes.
+**Tests.** `test_nor_is_a_later_attempt_that_was_retried` and `payroll::sequences`.
 
-**Still open.** A file may give a row a key of its own that is dated, or has 60 characters or more. Its later attempts' keys are then hashes. If the row's record and every event of its first attempt are lost, nothing links them, and they look like two equal rows of the file. The attempt is credited, and listed as `guessed`. To close this, a payment would have to name its row's first key, which is a new format. The search by name also ends after three stems, and after eight rows for one payee that have left no event.
-
-**Tests.** `test_nor_is_a_later_attempt_that_was_retried` and `payroll::sequences`. `test_nor_is_a_hashed_attempt_whose_own_first_key_is_lost` is expected to fail.
-
-**Cost.** `recover` reads the record of each run that has paid since the backup once more, and derives eight keys for each such payment and each recorded row.
+**Cost.** That of [bug 643](bug-643-retry-from-another-payer.md). `recover` now keeps nothing of a row that has had only one attempt.

@@ -37,8 +37,14 @@ const movement = {
   /** For a hold that takes the place of another: that one, and whether it may add free money. */
   replaces: text.optional(),
   may_grow: z.boolean().optional(),
-  /** For a hold or a payment that a run has made: that run. */
-  run: z.object({ name: text, owner: exact.nullable() }).optional(),
+  /** For a hold or a payment that a run has made: that run, and which attempt at which row. */
+  run: z
+    .object({
+      name: text,
+      owner: exact.nullable(),
+      turns: z.array(z.object({ row: text, turn: count })).optional(),
+    })
+    .optional(),
   /** With `up_to`, `amount` is what it pays, and `requested` the most that was asked for. */
   up_to: z.boolean().optional(),
   requested: exact.optional(),

@@ -27,7 +27,7 @@ pub(crate) use idempotency::IdempotencyKey;
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
 pub use run::{Run, RunConflict, RunRequest, RunRow, RunRowRequest, RunStatus};
-pub use run_event::{RecordedRow, RunEvent, RunName, RunPage, RunRevision};
+pub use run_event::{RecordedRow, RunEvent, RunName, RunPage, RunRevision, RunTurn};
 pub use scalar::{Object, Positive, Sum, Text};
 pub(crate) use scalar::{TierName, TransferIdText, asset_or_default};
 pub use status::{

@@ -25,6 +25,7 @@ pub(crate) struct Fields {
     pub is_forced: bool,
     pub up_to: Option<crate::Amount>,
     pub run: Option<Box<crate::RunId>>,
+    pub turns: Box<[crate::RowTurn]>,
 }
 
 impl Fields {
@@ -41,8 +42,9 @@ impl Fields {
             is_forced,
             up_to,
             run,
+            turns,
         } = self;
-        if run.is_some() {
+        if run.is_some() || !turns.is_empty() {
             crate::VERSION_20
         } else if membership.is_some() || *is_forced || up_to.is_some() {
             crate::VERSION_19
@@ -65,7 +67,7 @@ impl Details {
         self.fields().map_or(0, |fields| {
             let text = fields.reference.as_ref().map_or(0, |reference| reference.0.len());
             let membership = fields.membership.as_deref().map_or(0, size_of_val);
-            let run = fields.run.as_deref().map_or(0, size_of_val);
+            let run = fields.run.as_deref().map_or(0, size_of_val) + size_of_val(&*fields.turns);
             size_of::<Fields>() + text + size_of_val(&fields.legs[..]) + membership + run
         })
     }

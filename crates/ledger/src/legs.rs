@@ -98,6 +98,7 @@ impl Transfer {
             is_forced,
             up_to: _,
             run: _,
+            turns: _,
         } = fields;
         let Leg { to, amount } = legs[index];
         let fields = Fields {
@@ -111,6 +112,7 @@ impl Transfer {
             is_forced: *is_forced,
             up_to: None,
             run: None,
+            turns: Box::default(),
         };
         Self { id: self.id.clone(), kind: Kind::Payment(to), amount, details: fields.into() }
     }

@@ -89,7 +89,9 @@ pub use recovered::{Fit, Recovered};
 pub use refund::Tally;
 pub use reshard::{Fork, ReshardAttempt, ReshardStep};
 pub use restraints::{Expiry, Restraint};
-pub use run::{RUN_PAGE_ROWS, Repeat, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot};
+pub use run::{
+    RUN_PAGE_ROWS, Repeat, RowTurn, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot,
+};
 pub use shard_map::ShardMap;
 pub use shelf::{Recalled, Shelf, ShelfStep, Topic};
 pub use sums::Unsummed;

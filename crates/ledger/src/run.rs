@@ -27,6 +27,8 @@ use crate::{
 
 /// The most rows in a page.
 pub const RUN_PAGE_ROWS: usize = 64;
+/// The most [turns](Transfer::turns) that a payment names.
+const TURNS_MAX: usize = 3;
 
 /// A run's name, which is unique among its owner's runs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -34,6 +36,15 @@ pub struct RunId {
     /// The wallet that stands for the firm. Without one, the run is the cluster's own.
     pub owner: Option<WalletId>,
     pub name: Key,
+}
+
+/// An attempt at a row of a run. Each attempt at that row with a lower turn has failed for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RowTurn {
+    /// A random number, which tells the payee nothing. A row that replaces another in an amendment takes it over.
+    pub row: u64,
+    /// From 1. It rises with each retry and each replacement.
+    pub turn: u32,
 }
 
 /// One payment of a run, as a revision leaves it.
@@ -52,7 +63,7 @@ pub struct RunRow {
 /// Where a run keeps a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RunSlot {
-    /// Pages are numbered from 0. A draft is named by a hash of all its rows.
+    /// Pages are numbered from 0. Whoever writes a draft chooses its number.
     Page { draft: u64, number: u32 },
     /// Revisions are numbered from 1.
     Revision(u32),
@@ -151,7 +162,23 @@ impl Transfer {
         if self.run() == run.as_ref() { self } else { self.with(|it| it.run = run.map(Box::new)) }
     }
 
+    /// The first says which attempt at which row of its [run](Self::run) this capture is. Any others are of withdrawn
+    /// rows that it may stand for too, and say only that their lower turns have failed.
+    #[inline]
+    pub fn turns(&self) -> &[RowTurn] {
+        self.details.fields().map_or(&[], |it| &it.turns)
+    }
+
+    #[must_use]
+    pub fn with_turns(self, turns: &[RowTurn]) -> Self {
+        if self.turns() == turns { self } else { self.with(|it| it.turns = turns.into()) }
+    }
+
     pub(crate) fn run_flaw(&self) -> Option<&'static str> {
+        let is_runs_payment = || self.run().is_some() && !self.is_hold();
+        if !self.turns().is_empty() && (!is_runs_payment() || self.turns().len() > TURNS_MAX) {
+            return Some("only a payment that names its run has turns, and at most three");
+        }
         self.run()?;
         let is_row = matches!(self.kind, Kind::Payment(_)) && self.capture().is_some();
         (!self.is_hold() && !is_row).then_some("only a hold or its capture can name a run")

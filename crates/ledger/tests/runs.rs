@@ -1,9 +1,9 @@
 //! Runs are only events, which the index finds.
 
 use tollgate_ledger::{
-    Amount, Archive, Books, Capture, Kind, MemoryArchive, Op, PAGES, Repeat, RunId, RunRecord,
-    RunRow, RunSlot, Stage, Transfer, VERSION_18, VERSION_19, VERSION_20, Version, WalletId,
-    WalletRange,
+    Amount, Archive, Books, Capture, Kind, MemoryArchive, Op, PAGES, Repeat, RowTurn, RunId,
+    RunRecord, RunRow, RunSlot, Stage, Transfer, VERSION_18, VERSION_19, VERSION_20, Version,
+    WalletId, WalletRange,
 };
 
 const HOUR: u64 = 3_600_000;
@@ -311,4 +311,17 @@ fn only_a_hold_or_a_capture_names_a_run_and_that_keeps_its_bytes() {
     let bytes = hex::encode(postcard::to_stdvec(&capture).unwrap());
     assert!(bytes.ends_with("02030101680109010301036a616e05"), "{bytes}");
     assert_eq!((capture.flaw(), capture.version()), (None, VERSION_20));
+}
+
+#[test]
+fn only_a_runs_payment_names_a_row_and_that_keeps_its_bytes() {
+    let capture = Some(Capture { hold: "h".parse().unwrap(), keep: true });
+    let payment = row(5).payment.with_capture(capture);
+    let payment = payment.with_turns(&[RowTurn { row: 300, turn: 2 }]);
+    assert!(payment.flaw().is_some());
+    let payment = payment.with_run(Some(run(Some("3"), "jan")));
+    let bytes = postcard::to_stdvec(&payment).unwrap();
+    assert!(hex::encode(&bytes).ends_with("6a616e0a01ac020205"), "{}", hex::encode(&bytes));
+    assert_eq!((payment.flaw(), payment.version()), (None, VERSION_20));
+    assert_eq!(postcard::from_bytes(&bytes), Ok(payment));
 }

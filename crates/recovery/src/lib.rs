@@ -32,4 +32,3 @@ pub use extent::{Gap, parent};
 pub use input::{Events, Input, Record, Records};
 pub use plan::Plan;
 pub use report::{LeftOut, Report, Stop};
-pub use retries::Retries;

@@ -52,12 +52,6 @@ impl<'a> Plan<'a> {
             paid: BTreeMap::new(),
         };
         plan.read_lanes()?;
-        plan.retries.trace_payments();
-        for fact in plan.runs.values() {
-            if let RunEntry::Row(row) = &fact.entry {
-                plan.retries.note_row(&fact.run, row);
-            }
-        }
         for fact in &plan.input.wallets {
             plan.wallets.note_openings(fact)?;
             plan.wallets.note_closing(fact, Witness::Export, 0);
@@ -95,12 +89,12 @@ impl<'a> Plan<'a> {
         if let Fact::Transfer { transfer, step, .. } = fact {
             self.stories.note(transfer, step, place, at_ms)?;
         }
+        self.retries.note(fact);
         let Some(place) = place else { return Ok(()) };
         self.hash = self.hash.wrapping_add(with_encoding(&(place, at_ms), xxh3_64));
         self.extents.note(&self.input, lane, &record);
         self.wallets.note_openings(fact)?;
         self.wallets.note_closing(fact, Witness::Event(place), at_ms);
-        self.retries.note(fact);
         match record.fact {
             Fact::Run(fact) => _ = self.runs.insert(place, *fact),
             Fact::Transfer { transfer, step, .. } => match (transfer.refund_of().cloned(), step) {
@@ -167,11 +161,6 @@ impl<'a> Plan<'a> {
         &mut self,
     ) -> impl Iterator<Item = (&(TransferId, u8), &mut Option<Amount>)> {
         self.paid.iter_mut().filter(|(_, paid)| paid.is_none())
-    }
-
-    /// Tell it the first keys of rows that only the restored cluster has, or that a run's name gives.
-    pub fn retries(&mut self) -> &mut Retries {
-        &mut self.retries
     }
 
     pub fn gaps(&self) -> &[Gap] {

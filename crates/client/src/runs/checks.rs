@@ -37,7 +37,10 @@ impl Plan {
         let stop = if has_state(|it| matches!(it, RowState::Unanswered(_))) {
             return Some(Stop::Barred);
         } else if self.dropped.iter().any(|it| it.state.is_debited())
-            || self.lines.iter().any(|it| matches!(it.state, RowState::KeyUsed(_)))
+            || self
+                .lines
+                .iter()
+                .any(|it| matches!(it.state, RowState::KeyUsed(_) | RowState::KeyShared(_)))
         {
             Stop::PaidRowDiffers
         } else if self.lines.iter().any(|it| it.state == RowState::Orphan) {

@@ -328,7 +328,7 @@ impl<'a> Driver<'a> {
 
     /// Rows stay due if their payer cannot go on, or once no row has been answered for a whole deadline.
     async fn pay(&mut self) -> Result<Round, Error> {
-        let (requests, holds) = (self.requests, &self.holds);
+        let (requests, holds, turns) = (self.requests, &self.holds, &self.recorded.turns);
         let progress = &Mutex::new((Instant::now(), HashSet::new()));
         let progress = move || progress.lock().expect("nothing panics with the lock");
         let due = Vec::from_iter(self.plan.lines.iter_mut().filter(|it| it.is_due()));
@@ -339,7 +339,7 @@ impl<'a> Driver<'a> {
                 if progress().0.elapsed() >= client.deadline() || progress().1.contains(&payer) {
                     return Ok(());
                 }
-                let capture = holds[&payer].capture(line.row.payment.clone());
+                let capture = holds[&payer].capture(line.row.payment.clone(), &turns.of(&line.row));
                 // A debit is not enough, since a payee can close or fill up just after any check.
                 let send = || {
                     client.submit_for_acknowledgment(capture.clone(), Tier::Safe, false, Vec::new())

@@ -8,8 +8,8 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use tollgate_ledger::{
-    Amount, Capture, Key, Kind, Reason, Reference, RunId, Transfer, TransferId, VERSION_20,
-    Version, WalletId,
+    Amount, Capture, Key, Kind, Reason, Reference, RowTurn, RunId, Transfer, TransferId,
+    VERSION_20, Version, WalletId,
 };
 use tollgate_wire::Refusal;
 
@@ -236,10 +236,14 @@ impl Holds {
     }
 
     /// A `row` as the capture of the active hold.
-    pub fn capture(&self, row: Transfer) -> Transfer {
+    pub fn capture(&self, row: Transfer, turns: &[RowTurn]) -> Transfer {
         let hold = self.active_key().expect("it is secured").clone();
-        let run = self.names_run.then(|| self.run.clone());
-        row.with_capture(Some(Capture { hold, keep: true })).with_run(run)
+        let capture = row.with_capture(Some(Capture { hold, keep: true }));
+        if self.names_run {
+            capture.with_run(Some(self.run.clone())).with_turns(turns)
+        } else {
+            capture
+        }
     }
 
     /// Puts the run on its name's list as one that has paid. Its label must say so.

@@ -3,14 +3,9 @@
 //!
 //! They are derived from a *stem*. That is the run's name, unless a run of another owner has that in the payer's wallet.
 
-use std::{collections::HashSet, iter::successors};
+use std::collections::HashSet;
 
 use tollgate_ledger::{Key, RunId, TransferId, WalletId};
-
-/// A run goes beyond its second stem only if somebody has used up that one's keys.
-const LIKELY_STEMS: usize = 3;
-/// How many of a payee's rows may have left no event, and the keys of its later rows still be found.
-const ROWS_UNSEEN: usize = 8;
 
 /// The stem that a run of this `owner` tries if another run has taken `stem`.
 pub fn next_stem(stem: &Key, owner: Option<WalletId>) -> Key {
@@ -20,13 +15,6 @@ pub fn next_stem(stem: &Key, owner: Option<WalletId>) -> Key {
 /// The first key of the payee's `nth` row, from 1.
 pub fn of_row(stem: &Key, payee: WalletId, nth: usize) -> Key {
     stem.derive(&if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
-}
-
-/// The first keys that a run is likely to have given to so many `rows` for one payee, unless its file had keys.
-pub fn likely_first_keys(run: &RunId, payee: WalletId, rows: usize) -> impl Iterator<Item = Key> {
-    let stems = successors(Some(run.name.clone()), |it| Some(next_stem(it, run.owner)));
-    let keys = move |stem| (1..=rows + ROWS_UNSEEN).map(move |nth| of_row(&stem, payee, nth));
-    stems.take(LIKELY_STEMS).flat_map(keys)
 }
 
 /// The key of a payer's `nth` hold, from 1.

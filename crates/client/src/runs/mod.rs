@@ -3,7 +3,7 @@
 //! The ledger records the run's rows, each with the one ID that may pay it (`records`). A row is sent only
 //! under its recorded ID, and that changes only once it has failed or been cancelled. So no row is paid twice,
 //! however many callers drive the run, and wherever one of them is paused. Each payment names its run (`origin`),
-//! so it counts for no other, and a recovery can record it again.
+//! so it counts for no other, and a recovery can record it again. It also names its row (`turns`).
 //!
 //! A call goes in rounds (`driver`). Each compares the wanted rows with the recorded ones (`plan`), holds the sum
 //! of the unpaid ones (`holds`), records what has changed, and pays. The holds only keep the money from other uses.
@@ -20,6 +20,7 @@ mod plan;
 mod records;
 mod report;
 mod requests;
+mod turns;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -33,7 +34,7 @@ use tollgate_wire::Refusal;
 
 use self::{driver::Driver, requests::Requests};
 pub use self::{
-    keys::{likely_first_keys, likely_run_of},
+    keys::likely_run_of,
     origin::{Origin, run_of},
     report::{Report, RowReport, RowState, Stop},
 };

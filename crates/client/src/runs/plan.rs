@@ -234,7 +234,21 @@ impl Plan {
             }
         }
         surveyor.survey(recorded, plan.lines.iter_mut().filter(|it| it.is_new).collect()).await?;
+        plan.part_shared_ids();
         Ok(plan)
+    }
+
+    /// A file's own key may be that of another row's later attempt. One payment must not count for both rows.
+    fn part_shared_ids(&mut self) {
+        let is_later = |it: &&Line| it.row.attempt > 1;
+        let later = self.lines.iter().filter(is_later).map(|it| &it.row);
+        let later = HashMap::<_, _>::from_iter(later.map(|it| (it.payment.id.clone(), it.clone())));
+        for line in self.lines.iter_mut().filter(|it| it.is_new) {
+            let other = later.get(&line.row.payment.id).filter(|&it| *it != line.row);
+            if let Some(other) = other {
+                line.state = RowState::KeyShared(other.first_key.clone());
+            }
+        }
     }
 
     /// Those `places` whose like is paid under the keys that have the run's name as their stem.

@@ -10,14 +10,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use tollgate_ledger::{
     RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, Tier, Transfer, TransferId,
-    VERSION_19, VERSION_20, WalletId, with_encoding,
+    VERSION_19, VERSION_20, WalletId,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest, clock};
 
 use super::{
-    keys,
     plan::gist,
     requests::{Requests, invalid, refused, unless_hidden, without_effect},
+    turns::Turns,
 };
 use crate::{Client, Error};
 
@@ -44,13 +44,14 @@ pub struct Recorded<'a> {
     pub rows: IndexMap<TransferId, RunRow>,
     /// Those of the withdrawn rows too.
     pub payers: HashSet<WalletId>,
+    pub turns: Turns,
     /// For how many the observer has made room.
     room: usize,
 }
 
 /// Rows whose pages are stored, and which take effect once a revision names them.
 pub struct Draft {
-    hash: u64,
+    number: u64,
     rows: Vec<RunRow>,
 }
 
@@ -61,8 +62,8 @@ pub fn first_id(row: &RunRow) -> TransferId {
 
 impl<'a> Recorded<'a> {
     pub fn new(requests: Requests<'a>, id: &'a RunId) -> Self {
-        let (rows, payers) = (IndexMap::new(), HashSet::new());
-        Self { requests, id, is_for_recovery: false, revision: 0, rows, payers, room: 0 }
+        let (rows, payers, turns) = Default::default();
+        Self { requests, id, is_for_recovery: false, revision: 0, rows, payers, turns, room: 0 }
     }
 
     /// A server of an earlier release would hang up on a request about a run.
@@ -91,6 +92,7 @@ impl<'a> Recorded<'a> {
                 )
                 .await?;
             }
+            self.turns.end_revision(draft);
             self.revision += 1;
         }
         Ok(self.revision > before)
@@ -146,6 +148,7 @@ impl<'a> Recorded<'a> {
         let mut withdraws = false;
         for row in changes {
             withdraws |= row.is_withdrawn;
+            self.turns.note(&row);
             self.payers.insert(row.payment.id.wallet);
             self.rows.insert(first_id(&row), row);
         }
@@ -245,23 +248,25 @@ impl<'a> Recorded<'a> {
         Ok(self.id.owner.into_iter().chain(others).collect())
     }
 
+    /// The draft's number is random, because payees see the numbers of their rows, which are derived from it.
     pub async fn store(&self, rows: Vec<RunRow>) -> Result<Draft, Error> {
-        let hash = u64::from_le_bytes(keys::start_of(with_encoding(&rows, blake3::hash).into()));
+        let draft = rand::random();
         let write = |(number, rows): (usize, Vec<RunRow>)| {
-            self.ask(RunAction::Write(RunRecord::Page { draft: hash, number: number as u32, rows }))
+            self.ask(RunAction::Write(RunRecord::Page { draft, number: number as u32, rows }))
         };
         self.requests.each(("recording", PAGES_AT_ONCE), pages(&rows), write).await?;
-        Ok(Draft { hash, rows })
+        Ok(Draft { number: draft, rows })
     }
 
     /// Makes a draft the next revision. Gives false if another has come first.
-    pub async fn commit(&mut self, Draft { hash, rows }: Draft) -> Result<bool, Error> {
+    pub async fn commit(&mut self, Draft { number: draft, rows }: Draft) -> Result<bool, Error> {
         let (number, pages) = (self.revision + 1, rows.len().div_ceil(RUN_PAGE_ROWS) as u32);
-        match self.ask(RunAction::Write(RunRecord::Revision { number, draft: hash, pages })).await {
+        match self.ask(RunAction::Write(RunRecord::Revision { number, draft, pages })).await {
             Err(error) if error.refusal() == Some(&Refusal::Conflict) => return Ok(false),
             result => result?,
         };
         self.apply(rows);
+        self.turns.end_revision(draft);
         self.revision += 1;
         Ok(true)
     }
@@ -332,11 +337,6 @@ impl Client {
     ) -> Result<HashSet<TransferId>, Error> {
         let run = self.review_run(id).await?;
         Ok(run.rows_lacked(paid).await?.into_iter().map(|it| it.payment.id).collect())
-    }
-
-    /// During a recovery, gives the rows that a run has recorded, with the withdrawn ones.
-    pub async fn recorded_rows(&self, id: &RunId) -> Result<Vec<RunRow>, Error> {
-        Ok(self.review_run(id).await?.rows.into_values().collect())
     }
 
     async fn review_run<'a>(&'a self, id: &'a RunId) -> Result<Recorded<'a>, Error> {

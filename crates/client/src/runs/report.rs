@@ -47,6 +47,8 @@ pub enum RowState {
     Cancelled,
     /// Its key has paid this other transfer.
     KeyUsed(Box<Transfer>),
+    /// Its key is that of a later attempt at the row with this first key.
+    KeyShared(Key),
     /// Its key has paid a row of this run, which has another owner.
     Taken(RunId),
     /// Its key has paid its like before version 20, and a disaster has taken what told whose row that was.
@@ -132,6 +134,7 @@ impl RowState {
             | Self::Moved(_)
             | Self::Cancelled
             | Self::KeyUsed(_)
+            | Self::KeyShared(_)
             | Self::Taken(_)
             | Self::Orphan => "conflict",
             Self::Repeats(_) => "repeat",
@@ -155,6 +158,7 @@ impl RowState {
                 Some(payee) => format!("its key has paid {} to {payee}", other.amount),
                 None => "its key belongs to another kind of transfer".into(),
             },
+            Self::KeyShared(first) => format!("its key is that of a retry of the row {first}"),
             Self::Taken(run) => format!("its key has paid a row of run {run}"),
             Self::Orphan => "its key has paid the same, for a payroll that is not known".into(),
             Self::Repeats(run) => format!("run {run} has the same payee, amount and reference"),

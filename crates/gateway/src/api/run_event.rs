@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    self as ledger, Key, Kind, Reference, RunEntry, RunFact, RunId, Transfer, TransferId, WalletId,
+    self as ledger, Key, Kind, Reference, RowTurn, RunEntry, RunFact, RunId, Transfer, TransferId,
+    WalletId,
 };
 use utoipa::ToSchema;
 
@@ -28,23 +29,40 @@ pub struct RunEvent {
     pub place: Place,
 }
 
-/// What identifies a run.
+/// The run that has made a hold or a payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RunName {
     #[schema(value_type = String)]
     pub name: Text<Key>,
     pub owner: Option<Positive>,
+    /// For a payment, the first says which attempt at which row it is. Any others are of withdrawn rows that it may
+    /// stand for too. A recovery needs them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub turns: Vec<RunTurn>,
 }
 
-impl From<RunId> for RunName {
-    fn from(RunId { owner, name }: RunId) -> Self {
-        Self { name: Text(name), owner: owner.map(Positive::from) }
+/// An attempt at a row of a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RunTurn {
+    /// A random number, which a row keeps when an amendment changes it.
+    #[schema(value_type = String)]
+    pub row: Text<u64>,
+    /// From 1. Each attempt at that row with a lower turn has failed.
+    pub turn: u32,
+}
+
+impl RunName {
+    pub fn of(transfer: &Transfer) -> Option<Self> {
+        let RunId { owner, name } = transfer.run()?.clone();
+        let turns = transfer.turns().iter().map(|it| RunTurn { row: Text(it.row), turn: it.turn });
+        Some(Self { name: Text(name), owner: owner.map(Positive::from), turns: turns.collect() })
     }
-}
 
-impl From<RunName> for RunId {
-    fn from(RunName { name, owner }: RunName) -> Self {
-        Self { owner: owner.map(WalletId::from), name: name.0 }
+    /// The `transfer` as one of this run.
+    pub fn mark(self, transfer: Transfer) -> Transfer {
+        let run = RunId { owner: self.owner.map(WalletId::from), name: self.name.0 };
+        let turns = self.turns.iter().map(|it| RowTurn { row: it.row.0, turn: it.turn });
+        transfer.with_run(Some(run)).with_turns(&Vec::from_iter(turns))
     }
 }
 

@@ -395,7 +395,7 @@ impl Movement {
         Self {
             replaces,
             may_grow,
-            run: transfer.run().map(|run| Box::new(run.clone().into())),
+            run: RunName::of(&transfer).map(Box::new),
             kind: match transfer.kind {
                 Kind::Payment(_) | Kind::Split => TransferKind::Payment,
                 Kind::Issue => TransferKind::Issue,

@@ -3,11 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Key, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot, Transfer, TransferId, WalletId,
+    Key, RowTurn, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot, Transfer, TransferId,
+    WalletId,
 };
 
 stored_as! {
     RunId => StoredRunId,
+    RowTurn => StoredRowTurn,
     RunRow => StoredRunRow,
     RunSlot => StoredRunSlot,
     RunRecord => StoredRunRecord,
@@ -20,6 +22,13 @@ stored_as! {
 struct StoredRunId {
     owner: Option<WalletId>,
     name: Key,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "RowTurn")]
+struct StoredRowTurn {
+    row: u64,
+    turn: u32,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -62,6 +62,7 @@ enum StoredDetail<'a> {
     Forced,
     UpTo(Amount),
     Run(Cow<'a, crate::RunId>),
+    Turns(Cow<'a, [crate::RowTurn]>),
 }
 
 type StoredDetails<'a> = SmallVec<[StoredDetail<'a>; 4]>;
@@ -106,6 +107,7 @@ impl Serialize for Details {
             is_forced,
             up_to,
             run,
+            turns,
         }) = self.fields()
         {
             list.extend(reference.as_ref().map(Cow::Borrowed).map(StoredDetail::Reference));
@@ -118,6 +120,7 @@ impl Serialize for Details {
             list.extend(is_forced.then_some(StoredDetail::Forced));
             list.extend(up_to.map(StoredDetail::UpTo));
             list.extend(run.as_deref().map(Cow::Borrowed).map(StoredDetail::Run));
+            list.extend((!turns.is_empty()).then(|| StoredDetail::Turns(turns[..].into())));
         }
         list.serialize(to)
     }
@@ -135,6 +138,7 @@ impl<'de> Deserialize<'de> for Details {
                 StoredDetail::Asset(asset) => fields.asset = asset,
                 StoredDetail::RefundOf(id) => fields.refund_of = Some(id.into_owned().into()),
                 StoredDetail::Run(run) => fields.run = Some(run.into_owned().into()),
+                StoredDetail::Turns(turns) => fields.turns = turns.into(),
                 StoredDetail::Forced => fields.is_forced = true,
                 StoredDetail::UpTo(most) => fields.up_to = Some(most),
                 StoredDetail::Membership(it) => fields.membership = Some(it.into_owned().into()),

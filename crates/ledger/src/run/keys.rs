@@ -22,13 +22,6 @@ impl Key {
     pub fn of_attempt(&self, attempt: u32) -> Self {
         if attempt == 1 { self.clone() } else { self.derive(&format!("try{attempt}")) }
     }
-
-    /// The first key and the number of the later attempt that this key spells out. A hash tells neither.
-    pub fn as_attempt(&self) -> Option<(Self, u32)> {
-        let (first, attempt) = self.as_text()?.rsplit_once(".try")?;
-        let (first, attempt): (Self, _) = (first.parse().ok()?, attempt.parse().ok()?);
-        (attempt > 1 && first.of_attempt(attempt) == *self).then_some((first, attempt))
-    }
 }
 
 fn hash<const N: usize>(text: &str) -> [u8; N] {

@@ -101,7 +101,6 @@ pub async fn run(
     let mut plan = Plan::new(input).context("nothing was recovered")?;
     restored.finalize_upgrade(&remote).await?;
     restored.look_up_refunded(&mut plan).await?;
-    runs::trace_retries(&client, plan.retries()).await?;
     ensure!(
         tollgate_recovery::admit(&mut restored, &plan, mode).await?,
         Declined(

@@ -13,16 +13,14 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::{
     Client, Error,
-    runs::{Origin, likely_first_keys, likely_run_of, run_of},
+    runs::{Origin, likely_run_of, run_of},
 };
 use tollgate_ledger::{Recovered, RunId, RunRecord, Step, Transfer, TransferId, WalletId};
-use tollgate_recovery::Retries;
 use tollgate_wire::Refusal;
 
 use crate::output::{counted, warn};
 
 const PAYERS_AT_ONCE: usize = 64;
-const RUNS_AT_ONCE: usize = 16;
 
 /// The name of each run that was refused, and why.
 pub type Refused = Vec<(String, String)>;
@@ -35,24 +33,6 @@ pub async fn send(client: &Client, runs: BTreeMap<RunId, Vec<RunRecord>>) -> Res
         }
     }
     Ok(refused)
-}
-
-/// Finds the first keys that the events may lack: in the backup's records, and by the runs' names.
-pub async fn trace_retries(client: &Client, retries: &mut Retries) -> Result<()> {
-    let read = async |(id, sent)| (client.recorded_rows(&id).await, id, sent);
-    let mut runs = stream::iter(retries.runs()).map(read).buffer_unordered(RUNS_AT_ONCE);
-    while let Some((rows, id, sent)) = runs.next().await {
-        // A run that is refused is reported when its rows are added.
-        for row in rows.or_else(|error| refusal(&id, error).map(|_| Vec::new()))? {
-            retries.note_row(&id, &row);
-        }
-        for ((wallet, payee), count) in sent.into_iter().filter(|&(_, count)| count > 1) {
-            for key in likely_first_keys(&id, payee, count) {
-                retries.trace(&TransferId { wallet, key }, 1);
-            }
-        }
-    }
-    Ok(())
 }
 
 /// A hold that the operator vouches for, with its run if that is named.

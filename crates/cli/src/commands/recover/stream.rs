@@ -167,11 +167,13 @@ fn transfer(movement: Movement, expires_in_ms: u64) -> Result<Transfer> {
         Transfer::new(id, kind, requested.unwrap_or_default()).with_up_to(requested.is_some());
     let mut transfer = Transfer { amount: amount(movement.amount)?, ..asked }
         .with_force(movement.force == Some(true))
-        .with_run(movement.run.map(|it| (*it).into()))
         .with_reference(movement.reference.map(|it| it.0))
         .with_capture(capture.transpose().map_err(anyhow::Error::msg)?)
         .with_refund_of(movement.refund_of.map(|it| PartId { transfer: it.0, leg: movement.leg }))
         .with_asset(movement.asset.map_or(Asset::DEFAULT, |it| it.0));
+    if let Some(run) = movement.run {
+        transfer = run.mark(transfer);
+    }
     if let Some(old) = movement.replaces.filter(|_| transfer.is_hold()) {
         let may_grow = movement.may_grow.context("it has no `may_grow`")?;
         transfer = transfer.taking_over(old.0.key, may_grow);

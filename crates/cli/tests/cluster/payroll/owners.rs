@@ -209,6 +209,19 @@ async fn a_row_that_a_tied_token_has_recorded_is_compared_again_for_a_wider_one(
 }
 
 #[tokio::test]
+async fn a_rows_own_key_cannot_be_that_of_another_rows_retry() {
+    let bureau = Bureau::new().await;
+    let flags = format!("--owner 90 {}", bureau.tied("90").await);
+    let text = "to,amount,key\n900004,30,a\n";
+    bureau.pay(text, &flags).await.says(3, "unknown_payee");
+    bureau.0.run("wallet open 900004").await.says(0, "");
+    bureau.pay(text, &flags).await.says(0, "90:a.try2");
+    let text = "to,amount,key\n900004,30,b\n900004,30,a.try2\n";
+    bureau.pay(text, &format!("{flags} --amend")).await.says(3, "a retry of the row a");
+    assert_eq!(finals(&bureau.0, 4).await[3], 30);
+}
+
+#[tokio::test]
 async fn a_token_that_may_not_ask_a_namesake_adds_rows_only_when_told_to() {
     let bureau = Bureau::new().await;
     let flags = format!("--key jan --owner 1 {}", bureau.tied("1,90-91").await);
