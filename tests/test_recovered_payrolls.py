@@ -242,9 +242,10 @@ def recovered_finals(tmp_path):
         ("jan", None, 2, "backed up"),
         ("jan", LONG, 3, "backed up"),
         ("jan", "own", 2, "lost"),
+        ("jan", LONG, 2, "lost"),
         (new_key(), None, 2, "lost"),
     ],
-    ids=["plain keys", "own keys that are hashed", "own keys", "dated keys"],
+    ids=["plain keys", "own keys that are hashed", "own keys", "lost hashed keys", "dated keys"],
 )
 def test_nor_is_a_later_attempt_that_was_retried(tmp_path, name, key, bounces, first_attempt):
     """Bug 637."""
@@ -252,34 +253,46 @@ def test_nor_is_a_later_attempt_that_was_retried(tmp_path, name, key, bounces, f
     assert recovered_finals(tmp_path) == [70, 30]
 
 
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="open, bug 637")
-def test_nor_is_a_hashed_attempt_whose_own_first_key_is_lost(tmp_path):
-    """Nothing that is left has the key from which the others are derived."""
-    lose_a_later_refund(tmp_path, "jan", LONG, 2, "lost")
-    expect(recovered_finals(tmp_path) == [70, 30], "a guess pays it again")
-
-
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="open, bug 643")
-def test_nor_is_an_attempt_that_another_payer_has_retried(tmp_path):
-    """Without the run's record, the attempts look like two rows from two payers."""
+@pytest.mark.parametrize(
+    "files",
+    [
+        [[{"from": 6}]],
+        [[{"amount": 20}]],
+        [[{"key": "own"}]],
+        [[{"to": 3}]],
+        [[], [{"from": 6}]],
+        [[{"from": 6, "to": 12}], [{"from": 6, "amount": 20}]],
+        [[{"to": 12}], [{"from": 6}, {"to": 12}]],
+    ],
+    ids=["payer", "amount", "key", "payee", "withdrawn first", "bounced again", "put back"],
+)
+def test_nor_is_an_attempt_that_an_amendment_has_replaced(tmp_path, files):
+    """Bug 643. The run's record is lost, so only the last payment tells of the first one's end."""
+    row = {"from": 2, "to": 9, "amount": 30}
     with losing(tmp_path, None, kept_shards=[]) as lost:
         token = lost.report("token", "create", "firm", "--scopes=read,transfer", "--wallets=1,2,6")
         post(lost, "issues", key="funds", to=6, amount=100)
-        run, row = {"name": "jan", "owner": 1}, {"to": 9, "amount": 30}
+        run = {"name": "jan", "owner": 1}
         with lost.connect(token["token"]) as http:
-            first = run | {"rows": [row | {"from": 2}]}
-            [bounced] = http.post("/v1/runs", json=first).json()["rows"]
-            lost.run("wallet", "open", "9")
-            second = run | {"rows": [row | {"from": 6}], "amend": 1}
-            [paid] = http.post("/v1/runs", json=second).json()["rows"]
-        assert (bounced["reason"], paid["status"]) == ("unknown_payee", "completed")
-    events = map(json.loads, (tmp_path / "lost/events.jsonl").read_text().splitlines())
-    last = min(it["number"] for it in events if it.get("id") == bounced["id"] and it["shard"] == 2)
-    keep_events(
-        tmp_path, lambda it: it["shard"] == 0 or (it["shard"] == 2 and it["number"] <= last)
-    )
+            [bounced] = http.post("/v1/runs", json=run | {"rows": [row]}).json()["rows"]
+            for revision, changes in enumerate(files, 1):
+                if revision == len(files):
+                    lost.run("wallet", "open", "9")
+                amended = run | {"rows": [row | it for it in changes], "amend": revision}
+                answer = http.post("/v1/runs", json=amended).json()
+        assert (bounced["reason"], answer["rows"][0]["status"]) == ("unknown_payee", "completed")
+    lose_the_run_and_the_refund(tmp_path, bounced["id"])
 
     with restored(tmp_path) as new:
         new.run(*LAST_RUN)
         new.run("set", "--reset", "recovering")
-        expect(finals(new.client(), 9) == [30], "a guess pays it again")
+        assert sum(finals(new.client(), 3, 9)) == answer["rows"][0]["amount"]
+
+
+def lose_the_run_and_the_refund(tmp_path, payment):
+    """Keeps the payees' shard, and that of wallet 2 through the debit of this payment."""
+    events = map(json.loads, (tmp_path / "lost/events.jsonl").read_text().splitlines())
+    last = min(it["number"] for it in events if it.get("id") == payment and it["shard"] == 2)
+    keep_events(
+        tmp_path, lambda it: it["shard"] == 0 or (it["shard"] == 2 and it["number"] <= last)
+    )

@@ -60,6 +60,10 @@ struct Bureau {
     paid: HashMap<TransferId, Paid>,
     /// The payments that have come back since the last disaster.
     bounced: HashMap<TransferId, Paid>,
+    /// Those whose run has since been given only files with exactly one such row.
+    retriable: HashSet<TransferId>,
+    /// Each of those that a later attempt has made up for, with that one.
+    made_up: Vec<[TransferId; 2]>,
     /// The payee and amount of each row that a run has been given with `again`, or had before another rightly paid it.
     leaves: HashSet<(RunId, Option<WalletId>, Amount)>,
     /// The other runs' payments that the clerk could not read when it recorded their like in a run.
@@ -71,6 +75,10 @@ struct Bureau {
 
 fn is_alike(one: &Transfer, other: &Transfer) -> bool {
     (one.kind, one.amount) == (other.kind, other.amount)
+}
+
+fn likes_in(run: &Run, row: &Transfer) -> usize {
+    run.rows.iter().filter(|it| (Some(it.to), it.amount) == (row.payee(), row.amount)).count()
 }
 
 /// Whether the retention may have passed its name.
@@ -102,6 +110,8 @@ impl Bureau {
             owners: wallets[3..5].into(),
             clerk: None,
             bounced: HashMap::new(),
+            retriable: HashSet::new(),
+            made_up: Vec::new(),
             recorded: Vec::new(),
             files: HashMap::new(),
             paid: HashMap::new(),
@@ -177,10 +187,12 @@ impl Bureau {
             rows.push(row);
         }
         let has_keys = rows[0].key.is_some() != self.random.random_bool(0.15);
-        let initial = &id.name.to_string()[..1];
+        // A long name's rows have long keys too, whose retries' keys are hashes.
+        let name = id.name.to_string();
+        let (initial, width) = (&name[..1], name.len() - 1);
         for (number, row) in rows.iter_mut().enumerate() {
             let key: Key = match id.name.date_ms() {
-                0 => format!("{initial}{number}").parse().unwrap(),
+                0 => format!("{initial}{number:0width$}").parse().unwrap(),
                 ms => {
                     Builder::from_unix_timestamp_millis(ms, &[number as u8; 10]).into_uuid().into()
                 }
@@ -215,16 +227,17 @@ impl Bureau {
         let clerk = self.clerk.clone().filter(|_| self.random.random_bool(0.6));
         let (by_clerk, client) = (clerk.is_some(), clerk.unwrap_or_else(|| dev.client.clone()));
         let count = 1 + usize::from(self.random.random_bool(0.2));
-        let runs = Vec::from_iter((0..count).map(|_| self.command(by_clerk)));
-        let reports = join_all(runs.iter().map(|it| client.pay_run(it))).await;
-        let answered = runs.into_iter().zip(reports).filter_map(|(run, report)| match report {
-            Err(error) => match error.refusal() {
-                Some(Refusal::OutOfRange(_)) if by_clerk => None,
-                Some(Refusal::Expired) if has_expired(&run.id) => None,
-                _ => panic!("{error}:\n{}", self.story.join("\n")),
-            },
-            Ok(report) => Some((run, report)),
-        });
+        let given = Vec::from_iter((0..count).map(|_| self.command(by_clerk)));
+        let reports = join_all(given.iter().map(|it| client.pay_run(it))).await;
+        let answered =
+            given.iter().cloned().zip(reports).filter_map(|(run, report)| match report {
+                Err(error) => match error.refusal() {
+                    Some(Refusal::OutOfRange(_)) if by_clerk => None,
+                    Some(Refusal::Expired) if has_expired(&run.id) => None,
+                    _ => panic!("{error}:\n{}", self.story.join("\n")),
+                },
+                Ok(report) => Some((run, report)),
+            });
         let (runs, reports): (Vec<_>, Vec<_>) = answered.unzip();
         self.story.push(format!("by the clerk: {by_clerk}"));
         let earlier = HashSet::<_>::from_iter(self.paid.keys().cloned());
@@ -238,6 +251,7 @@ impl Bureau {
                 self.require(is_new, "two commands have paid under one ID");
             }
         }
+        self.follow_retries(&given, &earlier);
         for (run, report) in runs.iter().zip(&reports) {
             self.check_claims(&run.id, report);
             // Of two commands at once, the one with `again` may have come second.
@@ -277,7 +291,21 @@ impl Bureau {
             self.recorded.push(unpaid());
             if matches!(row.state, RowState::Sent(_)) {
                 self.bounced.insert(row.payment.id.clone(), unpaid());
+                self.retriable.insert(row.payment.id.clone());
             }
+        }
+    }
+
+    /// Finds the retries among the payments that are not `earlier` by the files alone, whatever their keys and payers.
+    fn follow_retries(&mut self, given: &[Run], earlier: &HashSet<TransferId>) {
+        self.retriable.retain(|id| {
+            let Paid { run, row } = &self.bounced[id];
+            given.iter().filter(|it| it.id == *run).all(|it| likes_in(it, row) == 1)
+        });
+        for Paid { run, row } in self.retriable.iter().map(|it| &self.bounced[it]) {
+            let new = self.paid.values().filter(|it| !earlier.contains(&it.row.id));
+            let retries = new.filter(|it| it.run == *run && is_alike(&it.row, row));
+            self.made_up.extend(retries.map(|it| [row.id.clone(), it.row.id.clone()]));
         }
     }
 
@@ -311,9 +339,7 @@ impl Bureau {
     ) {
         let likes = self.paid.values().filter(|it| is_alike(&it.row, row));
         let (own, others): (Vec<_>, Vec<_>) = likes.partition(|it| it.run == run.id);
-        let is_like = |it: &&Payment| (Some(it.to), it.amount) == (row.payee(), row.amount);
-        let files = all.iter().filter(|it| it.id == run.id);
-        let wanted = files.map(|it| it.rows.iter().filter(is_like).count()).max();
+        let wanted = all.iter().filter(|it| it.id == run.id).map(|it| likes_in(it, row)).max();
         self.require(Some(own.len()) <= wanted, "a run has paid a row twice");
 
         let may_be_same = |it: &&Paid| {
@@ -359,6 +385,11 @@ impl Bureau {
             }
         }
         self.story.push("the recovery has ended".into());
+        self.retriable.clear();
+        for attempts in std::mem::take(&mut self.made_up) {
+            let are_paid = attempts.iter().all(|it| self.paid.contains_key(it));
+            self.require(!are_paid, &format!("a recovery has paid both of {attempts:?}"));
+        }
         self.check_balances(client).await;
         for run in &self.runs {
             let report = client.read_run(run, &()).await.unwrap();
