@@ -813,11 +813,12 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [630](bugs/bug-630-gauge-with-whole-seconds.md) | The gauge told nothing where file times have whole seconds |
 | [635](bugs/bug-635-late-first-byte-restarted-the-timer.md) | A late first byte gave a request's head a second minute |
 | [636](bugs/bug-636-bench-passed-a-lost-debit.md) | `bench` and `check` passed a lost fast payment |
-| [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried (partly open) |
+| [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried |
 | [638](bugs/bug-638-namesake-in-a-dropped-payer.md) | An amendment missed a namesake in the payer that it dropped |
 | [639](bugs/bug-639-unfunded-run-is-no-namesake.md) | A run that lacked funds is no namesake (open) |
 | [640](bugs/bug-640-recent-hold-left-out.md) | The last run leaves out a recent hold that has its money |
 | [641](bugs/bug-641-recent-refund-left-out.md) | The last run leaves out a recent refund that only its payee has recorded (open) |
 | [642](bugs/bug-642-recent-forced-payment-made-a-debt.md) | A recent forced payment put a wallet into debt, unnamed (partly open) |
-| [643](bugs/bug-643-retry-from-another-payer.md) | The last run paid a row that another payer had retried (open) |
+| [643](bugs/bug-643-retry-from-another-payer.md) | The last run paid a row that another payer had retried |
 | [644](bugs/bug-644-typescript-dropped-kept.md) | TypeScript's events dropped `kept` |
+| [645](bugs/bug-645-own-key-of-another-rows-retry.md) | A row's own key could be that of another row's retry |
