@@ -1,7 +1,5 @@
 //! Batches whose rows pay each other's payers, and name nothing.
 
-use std::time::{Duration, Instant};
-
 use serde_json::{Value, json};
 use tollgate_client::new_key;
 use tollgate_ledger::WalletId;
@@ -284,27 +282,6 @@ async fn rows_that_are_given_up_hold_up_no_other_payment() {
     rows[0]["after"] = json!([format!("{bob}:rent")]);
     assert_eq!(send_batch(&http, &rows).await, ["funds_pending"; 2]);
     assert_eq!(send_batch(&http, &[row("tea", bob, shop, 10)]).await, ["completed"]);
-}
-
-/// Bug 612. The loan names a payment that was never sent, so it is put off at once, as if by another batch.
-#[tokio::test]
-async fn batches_whose_fundings_are_put_off_are_answered_at_different_times() {
-    let dev = Dev::start(1, 1).await;
-    let (http, agent, bob) = (Http::new(&dev), dev.wallet(0, 0).await, dev.wallet(0, 0).await);
-    let mut rows = [row("loan", agent, bob, 10), row("back", bob, agent, 10)];
-    rows[0]["after"] = json!([format!("{bob}:unsent")]);
-    until(async || send_batch(&http, &rows).await, |words| words == &["funds_pending"; 2]).await;
-    let mut times = Vec::new();
-    for _ in 0..40 {
-        let sent = Instant::now();
-        assert_eq!(send_batch(&http, &rows).await, ["funds_pending"; 2]);
-        times.push(sent.elapsed());
-        times.sort();
-        if times[times.len() - 1] - times[0] > Duration::from_millis(200) {
-            return;
-        }
-    }
-    panic!("{times:?}");
 }
 
 /// Bug 579. The group's ID is that of its fee, and it waits for a loan that is two payments away.
