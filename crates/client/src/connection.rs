@@ -62,8 +62,10 @@ pub(crate) struct Connection {
     accepted: Option<Accepted>,
     /// The newest version that the server speaks, once it has said.
     newest: Option<Version>,
-    /// When the server last sent anything, or else when it was dialled.
+    /// When anything last arrived other than a useless copy, or else when it was dialled.
     heard_at: Instant,
+    /// How much of the server's stream had arrived by then, by whatever way.
+    heard_bytes: u64,
     /// When a part of a large reply last arrived.
     pub busy_at: Option<Instant>,
     streams: BTreeMap<StreamId, Stream>,
@@ -106,6 +108,7 @@ impl Connection {
             accepted: None,
             newest: None,
             heard_at: now,
+            heard_bytes: 0,
             busy_at: None,
             streams: BTreeMap::new(),
             last_stream: 0,
@@ -272,7 +275,10 @@ impl Connection {
             Some(Poll::Ready(Ok(()))) => {}
             Some(Poll::Ready(Err(_))) => self.spare = None,
         }
-        self.heard_at = now;
+        // Copies that lie behind a gap do not show that the main connection will ever fill it.
+        if read.is_ready() || self.main.input.end() > self.heard_bytes {
+            (self.heard_at, self.heard_bytes) = (now, self.main.input.end());
+        }
         if self.accepted.is_none() {
             (self.accepted, self.newest) = pop_welcome(&mut self.main.input)?.unzip();
             let Some(accepted) = self.accepted else { return Poll::Ready(Ok(())) };

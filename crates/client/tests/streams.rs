@@ -18,6 +18,7 @@ use tollgate_wire::{
     Call, Cluster, Leadership, LoopId, Machine, Node, Placement, Reply, Request, Response,
     Settings, Shard,
     frame::{self, Accepted, CALL_BYTES_MAX, ClientFrame, Hello, ServerFrame, Welcome},
+    spare::{Patch, Purpose},
 };
 
 const SHARDS: ShardId = 64;
@@ -35,6 +36,9 @@ struct State {
     silent: HashSet<ShardId>,
     /// These close their streams.
     stopped: HashSet<ShardId>,
+    /// Its spares bring copies of what lies far ahead in the stream.
+    has_gaps: bool,
+    spares: usize,
     dials: usize,
     /// How many connections have had a stream.
     used: usize,
@@ -118,6 +122,14 @@ async fn serve(
     let (mut input, mut output, mut greeted) = (Vec::with_capacity(1 << 16), Vec::new(), false);
     let mut streams = HashMap::new();
     while socket.read_buf(&mut input).await? > 0 {
+        let purpose = || frame::decode::<Hello>(&mut &input[..], CALL_BYTES_MAX).ok()??.purpose;
+        if !greeted
+            && state.lock().unwrap().has_gaps
+            && matches!(purpose(), Some(Purpose::Spare(_)))
+        {
+            state.lock().unwrap().spares += 1;
+            return copy_beyond_a_gap(socket).await;
+        }
         {
             let (mut rest, mut state) = (&input[..], state.lock().unwrap());
             let shards = SHARDS << state.doublings;
@@ -158,6 +170,16 @@ async fn serve(
         socket.write_all(&std::mem::take(&mut output)).await?;
     }
     Ok(())
+}
+
+async fn copy_beyond_a_gap(mut spare: TcpStream) -> std::io::Result<()> {
+    let mut output = Vec::new();
+    frame::encode(&Welcome::Ok(Accepted { epoch: 1, shared: None }), &mut output);
+    loop {
+        frame::encode(&Patch { offset: 1 << 30, bytes: vec![0].into() }, &mut output);
+        spare.write_all(&std::mem::take(&mut output)).await?;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// Asks once, so that it fails if the stream is lost.
@@ -322,6 +344,26 @@ async fn a_silent_server_loses_its_connection() {
     servers.with(|state| state.silent.clear());
     client.ping(1).await.unwrap();
     assert_eq!(servers.with(|state| state.dials), 2);
+}
+
+/// Bug 562.
+#[tokio::test]
+async fn so_does_one_that_is_stuck_while_useless_copies_come_by_its_spare() {
+    let servers = Servers::start(true).await;
+    servers.with(|state| state.has_gaps = true);
+    let client = servers.client();
+    client.ping(1).await.unwrap();
+    while servers.with(|state| state.spares == 0) {
+        client.ping(0).await.unwrap();
+    }
+    let dials = servers.with(|state| {
+        state.silent.extend(0..SHARDS);
+        state.dials
+    });
+    assert_lost(ask(&client, 0).await, "does not answer");
+    servers.with(|state| state.silent.clear());
+    client.ping(1).await.unwrap();
+    assert_eq!(servers.with(|state| state.dials), dials + 1);
 }
 
 #[tokio::test]

@@ -39,12 +39,12 @@ impl Buffer {
         self.bytes().is_empty()
     }
 
-    /// Appends `bytes`.
     /// Where in the stream its bytes end.
     pub fn end(&self) -> u64 {
         self.offset + self.len() as u64
     }
 
+    /// Appends `bytes`.
     pub fn extend(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }

@@ -81,8 +81,12 @@ impl<M: Message> Network<M> {
         }
         let is_behind = hello.from.is_some() && hello.epoch < self.cluster.epoch();
         let asks_for_versions = hello.asks_for_versions();
-        let party =
-            self.identify(now, id, hello).map_err(|why| self.turn_away(id, why, is_behind))?;
+        // Any caller may ask for these, also one that has no token and so can never have them.
+        let is_favour = matches!(hello.purpose, Some(Purpose::Spare(_) | Purpose::Trunk(_)));
+        let party = self.identify(now, id, hello).map_err(|why| {
+            let hangup = self.turn_away(id, why, is_behind);
+            if is_favour { Hangup::Unwanted } else { hangup }
+        })?;
         let accepted = Accepted { epoch: self.cluster.epoch(), shared: self.own.shared_loop() };
         let welcome = if asks_for_versions {
             ClientWelcome::Speaking(accepted, tollgate_ledger::Versions::OURS)

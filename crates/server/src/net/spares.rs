@@ -106,7 +106,7 @@ impl<M: Message> Network<M> {
             let Some(welcome) = spare.input.pop_frame::<Welcome>(GREETING_BYTES_MAX)? else {
                 return Ok(work);
             };
-            welcome.map_err(|_| Hangup::Displaced)?;
+            welcome.map_err(|_| Hangup::Unwanted)?;
             spare.deadline = None;
         }
         let is_servers = client.party.is_server();

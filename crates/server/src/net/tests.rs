@@ -24,6 +24,7 @@ mod loops;
 mod lossy;
 mod overload;
 mod shared;
+mod silence;
 mod trunks;
 mod unauthenticated;
 
@@ -687,6 +688,18 @@ fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
     drop(main);
     all.last_words(spare);
     assert_eq!((all.networks[0].connections.len(), all.networks[0].clients), (0, 0));
+}
+
+/// Bug 569.
+#[test]
+fn a_spare_or_a_trunk_that_is_refused_is_no_cause_for_a_warning() {
+    let mut all = Shardlet::open();
+    for purpose in [Purpose::Spare(7), Purpose::Trunk(7)] {
+        all.last_words(all.connect(&framed(&Hello { purpose: Some(purpose), ..hello() })));
+    }
+    assert_eq!(all.networks[0].complaints.count(), 0);
+    all.last_words(all.connect(&framed(&Hello { cluster: Some("theirs".into()), ..hello() })));
+    assert_eq!(all.networks[0].complaints.count(), 1);
 }
 
 #[test]

@@ -30,6 +30,11 @@ impl Callers {
         })
     }
 
+    /// Whether nobody is welcome any more who does not speak `version`.
+    pub fn all_speak(&self, version: Version) -> bool {
+        self.welcome.oldest >= version
+    }
+
     pub fn add(&mut self, id: Id, speaks: Versions) {
         self.older.extend((speaks.newest < self.welcome.newest).then_some((id, speaks)));
     }
