@@ -137,10 +137,16 @@ pub fn has_short_timers() -> bool {
 
 #[cfg(target_os = "linux")]
 mod linux {
-    use std::{os::fd::AsRawFd, time::Duration};
+    use std::{
+        io::{self, Write},
+        net::{Ipv4Addr, TcpListener, TcpStream},
+        os::fd::AsRawFd,
+        sync::LazyLock,
+        time::Duration,
+    };
 
     use libc::c_int;
-    use socket2::{Domain, Socket, Type};
+    use socket2::{Domain, SockRef, Socket, Type};
 
     // From linux/tcp.h. Neither libc nor socket2 has them yet.
     const TCP_RTO_MAX_MS: c_int = 44;
@@ -214,8 +220,23 @@ mod linux {
         }
     }
 
+    /// gVisor accepts the option and ignores it, so it is tried out once.
     pub(super) fn skip_peeked(socket: &Socket) -> bool {
-        set_at(socket, libc::SOL_SOCKET, SO_PEEK_OFF, 0)
+        static IS_HEEDED: LazyLock<bool> = LazyLock::new(|| try_peeks().unwrap_or(false));
+        *IS_HEEDED && set_at(socket, libc::SOL_SOCKET, SO_PEEK_OFF, 0)
+    }
+
+    /// Whether a second peek at a connection on loopback gives its second byte.
+    fn try_peeks() -> io::Result<bool> {
+        const PATIENCE: Duration = Duration::from_secs(1);
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let receiver = TcpStream::connect_timeout(&listener.local_addr()?, PATIENCE)?;
+        receiver.set_read_timeout(Some(PATIENCE))?;
+        set_at(&SockRef::from(&receiver), libc::SOL_SOCKET, SO_PEEK_OFF, 0);
+        listener.accept()?.0.write_all(&[1, 2])?;
+        let mut byte = [0];
+        (0..2).try_for_each(|_| receiver.peek(&mut byte).map(drop))?;
+        Ok(byte == [2])
     }
 
     fn set(socket: &Socket, option: c_int, value: c_int) -> bool {
