@@ -350,6 +350,7 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
         "--families must be a multiple of the {} shards",
         config.shards
     );
+    config.settings.check_window(config.shards).map_err(anyhow::Error::msg)?;
     let homes = &config.settings.homes;
     homes.check_shards(config.shards).map_err(anyhow::Error::msg)?;
     let nodes = usize::from(config.shards) * usize::from(config.replicas);

@@ -109,7 +109,7 @@ pub fn check_overrides(
             in_force.families(books.shards()).check_change(*value, books.shards())?;
         }
         if let Some(value) = value {
-            Settings::default().with_override(name, *value)?;
+            Settings::default().with_override(name, *value)?.check_window(books.shards())?;
             names.insert(name);
         } else {
             Settings::check_changeable(name)?;

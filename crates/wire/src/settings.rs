@@ -155,6 +155,7 @@ impl Settings {
 
     /// The most assets that the file may give a weight, and the most that overrides may.
     pub const WEIGHTS_MAX: usize = 1_000;
+    const DEFAULT_WINDOW_MIN: u32 = 2_048;
 
     /// The code of the asset whose weight the setting called `name` is, if it is a weight.
     pub fn weighted_asset(name: &str) -> Option<&str> {
@@ -276,9 +277,26 @@ impl Settings {
     }
 
     /// The window of each channel. By default a shard's peers together have room for more than
-    /// four seconds of a merchant who takes 8,000 payments a second.
+    /// four seconds of a merchant who takes 8,000 payments a second. A doubling may narrow it.
     pub fn window(&self, shards: u16) -> u32 {
-        self.window.unwrap_or((65_536 / u32::from(shards)).max(2_048))
+        let default = (65_536 / u32::from(shards)).max(Self::DEFAULT_WINDOW_MIN);
+        self.window.map_or(default, |window| window.min(Self::window_max(shards)))
+    }
+
+    /// After an outage, one thread credits all that a shard's peers hold for it. That must take far less than 10 s.
+    fn window_max(shards: u16) -> u32 {
+        (1_000_000 / u32::from(shards)).max(Self::DEFAULT_WINDOW_MIN)
+    }
+
+    /// Refuses a `window` that so many shards would not go by.
+    pub fn check_window(&self, shards: u16) -> Result<(), String> {
+        let most = Self::window_max(shards);
+        if self.window > Some(most) {
+            return Err(format!(
+                "with {shards} shards, window must be at most {most}, so that escrow resolves soon after an outage"
+            ));
+        }
+        Ok(())
     }
 
     /// The families of a cluster that has this many shards.

@@ -128,6 +128,7 @@ pub fn run(args: Args) -> Result<Exit> {
     };
     let shards =
         placement::place(&machines, &settings.homes, shards, args.replicas, args.base_port)?;
+    settings.check_window(shards.len() as u16).map_err(anyhow::Error::msg)?;
     let mut cluster = birth::cluster(machines, shards, settings);
     cluster.first_version = backup.as_ref().map(Backup::first_version).or(cluster.first_version);
     backup.iter().for_each(|backup| cluster.descend_from(&backup.manifest().cluster));

@@ -62,6 +62,19 @@ async fn a_capped_transfer_says_which_cap() {
         .says(5, "amount cap");
 }
 
+/// Bug 567.
+#[tokio::test]
+async fn a_window_that_would_take_too_long_to_drain_is_refused_or_narrowed() {
+    let dev = Dev::start_with(8, 1, |it| it.machines = Some(1)).await;
+    dev.run("set window=100000").await.says(0, "window = 100000");
+    dev.run("reshard --shards 16").await.says(0, "16");
+    dev.run("set").await.says(0, "window = 62500");
+    dev.run("set window=62501").await.says(3, "with 16 shards, window must be at most 62500");
+    dev.run("init a=127.0.0.1 --insecure --shards 144 --replicas 1 --set window=100000")
+        .await
+        .says(1, "must be at most 6944");
+}
+
 #[tokio::test]
 async fn set_changes_a_cap_with_no_restart_and_status_shows_only_what_is_enforced() {
     let dev = Dev::start(2, 3).await;
