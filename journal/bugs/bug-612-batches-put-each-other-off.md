@@ -6,12 +6,14 @@
 
 **Cause.** Each batch's second row had its place before the other's first row arrived. Both first rows timed out together, both batches were given up together, and so the resends met in the same way.
 
-**Fix.** If a funding has got `funds_pending` although no shard is away, and rows are given up, the gateway delays the batch's answer by a random time of up to 500 ms. The places are withdrawn before that. In one run the same batches were then paid at their second or third sending.
+**A first fix.** If a funding has got `funds_pending` although no shard is away, and rows are given up, the gateway delays the batch's answer by a random time of up to 500 ms. The places are withdrawn before that. In one run the same batches were then paid at their second or third sending.
 
-A leader could break the tie within one sending, by letting one of the two first rows wait longer. That was not tried, since it would hold a payment beyond `funds_wait_ms`.
+That lost the first sending, and did not help one program that awaits both batches and then resends both. It is gone.
 
-**Test.** `batches_whose_fundings_are_put_off_are_answered_at_different_times`, in `http/chains.rs` among the cluster tests. It shows the delay, and does not stage the tie.
+**Fix.** A payment that waits for its turn in a line in which rows have places draws how long it waits, from one to five times `funds_wait_ms`. One batch then gives up first and withdraws its places, and the other's funding goes through. In one run, one batch of each of the four pairs was paid at its first sending, and the other at its second.
 
-**Cost.** Such an answer comes 250 ms later on average.
+The gateway could instead have resent the funding a random number of times. But a refused payment loses its place, and would then stand behind its own batch's later rows.
 
-**What remains.** The tie is broken by chance, and the first sending is still lost. By reading, the delay does not help callers that resend at the same instant whenever their answers came, such as one program that awaits both batches and then resends both. The manual says to send such batches one at a time.
+**Test.** `payments_that_wait_behind_rows_do_not_all_give_up_at_the_same_time`. It shows the draw, and does not stage the tie.
+
+**Cost.** Such a payment may get its `funds_pending` up to a second later. Two draws within a round trip of each other still tie, and the resends draw again.

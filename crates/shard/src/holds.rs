@@ -37,8 +37,7 @@ impl HoldRequests {
         permit: Permit,
         id: TransferId,
     ) -> Result<Option<Reply>, Refusal> {
-        // It must not pass earlier captures, so it is asked again.
-        if transfers.awaits_hold(&id) {
+        if transfers.puts_off_void(cx.now, &id) {
             return Err(Refusal::Undecided);
         }
         commons.act_for(cx.now, permit.caller);

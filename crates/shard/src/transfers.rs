@@ -146,8 +146,8 @@ impl Transfers {
         self.admission.has_waiters(payer)
     }
 
-    pub fn awaits_hold(&self, id: &TransferId) -> bool {
-        self.admission.awaits_hold(id)
+    pub fn puts_off_void(&mut self, now: Instant, hold: &TransferId) -> bool {
+        self.admission.puts_off_void(now, hold)
     }
 
     pub fn next_wake(&self, polled_at: Instant) -> Option<Instant> {
@@ -249,6 +249,9 @@ impl Transfers {
             Some(delay) => Err(delay),
             None if self.admission.follows_overflow(&submission) => {
                 Ok(Decision::Refused(Refusal::Overloaded))
+            }
+            None if self.admission.follows_void(cx.now, &submission.transfer) => {
+                Ok(Decision::Refused(Refusal::FundsPending(None)))
             }
             None => self.decide(cx, commons, &mut submission),
         };

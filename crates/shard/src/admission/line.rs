@@ -49,6 +49,8 @@ pub(super) struct Line {
     reserved_by_visited: Reservations,
     /// The number of the place that is kept for each refused transfer.
     kept: HashMap<Transfer, u64>,
+    /// When the last place that has been kept for a row would end by itself.
+    pub rows_until: Instant,
     /// The tokens of funded transfers that found no room, until all that were ahead of them have left.
     pub overflowed_by: BTreeSet<TokenId>,
     pub fundings: Fundings,
@@ -120,6 +122,7 @@ impl Line {
             reserved_by_all: Reservations::default(),
             reserved_by_visited: Reservations::default(),
             kept: HashMap::default(),
+            rows_until: now,
             overflowed_by: BTreeSet::new(),
             fundings: Fundings::default(),
             has_news: false,
@@ -152,6 +155,9 @@ impl Line {
     /// Keeps the place that is being visited, or else the last.
     pub fn keep(&mut self, kept: Kept) {
         let number = if self.is_in_step { self.visiting } else { self.last + 1 };
+        if kept.is_for_row {
+            self.rows_until = self.rows_until.max(kept.until);
+        }
         self.kept.insert(kept.transfer.clone(), number);
         self.push_place(Place::Kept(kept));
     }

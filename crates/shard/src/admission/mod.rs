@@ -11,6 +11,7 @@
 //! | `line` | One wallet's waiting transfers in order |
 //! | `groups` | The places of a group's members |
 //! | `rows` | The places of a batch's rows |
+//! | `voids` | The places of voids, which wait for earlier captures |
 //! | `reservations` | The money that they reserve |
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
 //! | `refused_holds` | Which authorisations have been told to try again, for their captures |
@@ -21,6 +22,7 @@ mod line;
 mod refused_holds;
 mod reservations;
 mod rows;
+mod voids;
 mod waiter;
 
 use std::{
@@ -123,6 +125,8 @@ pub(crate) struct Admission {
     chains: HashMap<TransferId, Instant>,
     /// When those of the newest chain end.
     last_chain: Instant,
+    /// The holds whose voids have been put off, and until when those keep later captures out.
+    voids: HashMap<TransferId, Instant>,
 }
 
 impl Admission {
@@ -135,6 +139,7 @@ impl Admission {
             waiting: HashSet::default(),
             chains: HashMap::default(),
             last_chain: now,
+            voids: HashMap::default(),
         }
     }
 
@@ -207,11 +212,6 @@ impl Admission {
         let Some(line) = self.lines.get(&wallet) else { return Mode::default() };
         let coming = speculation.expected(books, wallet).saturating_add(line.fundings.coming());
         Mode { coming, ..line.reserved(transfer) }
-    }
-
-    /// Whether a transfer in line is to grant this hold, or to draw on it.
-    pub fn awaits_hold(&self, id: &TransferId) -> bool {
-        self.lines.get(&id.wallet).is_some_and(|line| line.has_hold(&id.key))
     }
 
     pub fn is_any_waiting(&self) -> bool {
@@ -289,6 +289,7 @@ impl Admission {
 
     pub fn trim(&mut self, now: Instant) {
         self.chains.retain(|_, until| now < *until);
+        self.voids.retain(|_, until| now < *until);
         self.chains.shrink_to(2 * self.chains.len());
         self.waiting.shrink_to(2 * self.waiting.len());
     }
@@ -379,10 +380,17 @@ impl Admission {
                     prospect = prospect.max(Prospect::Unfitting);
                 }
                 let has_asked = waiter.needs_roll_call();
-                let course =
+                let mut course =
                     waiter.course(now, delay, prospect, review.funds_wait, review.roll, peers);
                 if waiter.needs_roll_call() && !has_asked {
                     review.short.push(wallet);
+                }
+                let is_put_off = matches!(
+                    course,
+                    Course::Refuse(Refusal::FundsPending(None) | Refusal::FundsReserved)
+                );
+                if is_put_off && self.outwaits_rows(now, &waiter, delay, review.funds_wait) {
+                    course = waiter.wait_on(now);
                 }
                 match course {
                     Course::Refuse(refusal @ Refusal::FundsPending(_))

@@ -4,14 +4,20 @@
 //! it, and gets a place only if that one has one too or needs none. It also inherits that one's time, so the places
 //! of a *chain* end together.
 
-use std::time::{Duration, Instant};
+use std::{
+    hash::BuildHasher,
+    time::{Duration, Instant},
+};
 
+use foldhash::quality::FixedState;
 use tollgate_ledger::{Transfer, TransferId};
+use tollgate_speculation::Obstacle;
 use tollgate_wire::{Refusal, Trial};
 
 use super::{
     Admission,
     line::{Kept, Line},
+    waiter::{Delay, Waiter},
 };
 use crate::{
     budgets::{Budgets, Class},
@@ -20,6 +26,8 @@ use crate::{
 
 /// Longer than a gateway holds a row. One that gives up earlier says so.
 const CHAIN_LASTS: Duration = Duration::from_secs(5);
+/// How many times `funds_wait_ms` a waiter behind such places may draw. No transfer waits over six times that.
+const WAITS_DRAWN_MAX: u32 = 4;
 /// About what a place holds, besides its transfer's details.
 const PLACE_BYTES: usize = 256;
 
@@ -76,6 +84,24 @@ impl Admission {
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.keep(Kept::for_row(transfer, now, until, permit));
         self.schedule(wallet, until);
+    }
+
+    /// Whether a waiter that other places hold up goes on waiting beyond `wait`, which is `funds_wait_ms`.
+    ///
+    /// Two batches can each hold up the other's funding with a row's place. One must give up well before the
+    /// other, or both do, at every resend. So such a waiter draws lots for how much longer it waits.
+    pub(super) fn outwaits_rows(
+        &mut self,
+        now: Instant,
+        Waiter { submission, .. }: &Waiter,
+        delay: Delay,
+        wait: Duration,
+    ) -> bool {
+        let (id, since) = (&submission.transfer.id, submission.sender.since);
+        let lot = FixedState::default().hash_one((id, since - self.began)) as u16;
+        matches!(delay, Delay::Blocked(Obstacle::Turn | Obstacle::ReservedFunds))
+            && since < self.line(id.wallet).rows_until
+            && now < since + wait + wait * WAITS_DRAWN_MAX * u32::from(lot) / (1 << u16::BITS)
     }
 
     /// Ends the places of this row's chain.

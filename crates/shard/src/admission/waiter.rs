@@ -231,6 +231,12 @@ impl Waiter {
         if now < since + wait { Course::Wait } else { Course::Refuse(refusal) }
     }
 
+    /// Overrules a refusal for now.
+    pub(super) fn wait_on(&mut self, now: Instant) -> Course {
+        self.retry_at = now + RETRY_MAX;
+        Course::Wait
+    }
+
     /// Shards that fail one after another must not hold it up for ever.
     fn is_overdue(&self, now: Instant, wait: Duration, peers: &Peers) -> bool {
         now >= self.submission.sender.since + 2 * wait + peers.absent_after()

@@ -31,6 +31,13 @@ stories! {
         begin to capture alice:1 bob 10 fast keep
         void alice:1                       => voided, 40 released
     "
+    but_not_for_later_ones: "
+        {A_CAPTURE_FILLS_THE_WINDOW}
+        begin to capture alice:1 bob 10 fast keep
+        begin to void alice:1
+        capture alice:1 bob 10 fast keep   => refused, FundsPending
+        void alice:1                       => voided, 40 released
+    "
     a_capture_of_an_uncommitted_hold_is_judged_by_its_expiry: "
         fund alice 100
         fund bob 1

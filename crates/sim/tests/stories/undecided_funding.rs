@@ -156,3 +156,22 @@ stories! {
         pay bob carol 4 safe trial leaving 6      => completed
     "
 }
+
+/// Bug 612. If they did, two batches that hold up each other's fundings would both give up, at every resend.
+#[test]
+fn payments_that_wait_behind_rows_do_not_all_give_up_at_the_same_time() {
+    let is_waiting = |key: &u32| {
+        let story = format!(
+            "fund bob 50; fund carol 1
+            pay bob carol 100 safe trial => refused, FundsPending
+            send bob carol 50 safe as tea{key}
+            wait 700ms
+            heard bob:tea{key} => nothing
+            wait 600ms
+            heard bob:tea{key} => refused, FundsPending"
+        );
+        std::panic::catch_unwind(|| tollgate_sim::tell(&story)).is_ok()
+    };
+    let waiting = (0..30).filter(is_waiting).count();
+    assert!((5..=25).contains(&waiting), "{waiting} of 30 still wait after 700 ms");
+}
