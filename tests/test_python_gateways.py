@@ -270,6 +270,19 @@ def test_nor_does_a_hint(connect, deadline_s):
 
 
 @both_clients
+def test_a_gateway_that_failed_once_is_soon_asked_again_beside_a_silent_one(connect):
+    def flaky(request):
+        return healthy(request) if len(first.requests) > 1 else response(502, "text/html", "")
+
+    with stub_gateway(flaky) as first, stub_gateway(mute) as other:
+        began = time.monotonic()
+        assert (
+            connect([first.url, other.url], deadline_s=60).transfer(**ORDER).status == "completed"
+        )
+        assert time.monotonic() - began < 10
+
+
+@both_clients
 def test_a_refusal_is_not_sure_while_another_gateway_has_the_request(connect):
     refusal = UNAVAILABLE | {"code": "forbidden", "status": 403}
     with (

@@ -12,6 +12,6 @@ Python's blocking client races without threads: each try is a coroutine that is 
 
 **Cost.** A slow call is sent twice. With several URLs every call also pays for being able to race, which in asyncio is a task. On a very busy machine, a read took 40 to 56 µs of CPU before and 52 to 96 µs after in asyncio, and 46 to 113 before and 45 to 131 after in a thread. That is too noisy to give a figure, but it is not free. One URL starts no race.
 
-**What remains.** If the first gateway fails once and the second is silent, the first is asked again only after half of the time left.
+**A remainder, since fixed.** If the first gateway failed once and the second was silent, the first was asked again only after half of the time left. A gateway that takes over within a call now has a head start of 0.5 s, as a hinted one has. The tests are `test_a_gateway_that_failed_once_is_soon_asked_again_beside_a_silent_one` and its like in TypeScript.
 
 **Tests.** `test_a_second_url_takes_no_time_from_a_slow_gateway` and `test_nor_does_a_hint`, and their like in `network.test.ts`. Those of bug 466 are unchanged.

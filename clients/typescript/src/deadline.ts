@@ -2,6 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 /** When a call must end, and the pauses between its tries, which double up to a second. */
 export class Deadline {
+  readonly startMs = performance.now();
   readonly #end: number;
   #pauseMs = 50;
 
@@ -9,7 +10,7 @@ export class Deadline {
     readonly totalMs: number,
     readonly signal: AbortSignal | undefined,
   ) {
-    this.#end = performance.now() + totalMs;
+    this.#end = this.startMs + totalMs;
   }
 
   get leftMs(): number {

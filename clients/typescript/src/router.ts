@@ -17,8 +17,8 @@ const REACH = {
 /** How long a gateway has to say which shards it reaches, and how often a stalled stream asks. */
 export const SEARCH_MS = 3000;
 const AVOID_MS = 10_000;
-/** How long a gateway that was chosen only to save time is asked alone. */
-const HINTED_HEAD_START_MS = 500;
+/** How long a gateway is asked alone if it was chosen only to save time, or because another has just failed. */
+const SHORT_HEAD_START_MS = 500;
 /** The most of a call's remaining time that it spends on asking whether another gateway is better. */
 const SEARCH_SHARE = 0.25;
 
@@ -35,6 +35,7 @@ export class Router {
   readonly #gateways: readonly Gateway[];
   readonly #hints = new Map<number, Gateway | undefined>();
   readonly #avoidedUntil = new Map<Gateway, number>();
+  readonly #failedAt = new Map<Gateway, number>();
   #usual: Gateway;
   #shards = 1n;
 
@@ -87,9 +88,11 @@ export class Router {
       const { answer } = await gateway.send(request, deadline, SILENCE_MAX_MS);
       return { answer, isInDoubt: false };
     }
-    const hinted = gateway === this.#usual ? undefined : gateway;
+    const hasFailed = (other: Gateway): boolean =>
+      other !== gateway && (this.#failedAt.get(other) ?? -Infinity) >= deadline.startMs;
+    const hurried = gateway !== this.#usual || this.#gateways.some(hasFailed) ? gateway : undefined;
     const ask = async (asked: Gateway, rivals: Rivals): Promise<T> => {
-      const longestMs = asked === hinted ? HINTED_HEAD_START_MS : SILENCE_MAX_MS;
+      const longestMs = asked === hurried ? SHORT_HEAD_START_MS : SILENCE_MAX_MS;
       const headStartMs = Math.min(longestMs, deadline.leftMs / 2);
       const { answer, hint } = await asked.send(request, deadline, headStartMs, rivals);
       this.#learn(hint);
@@ -126,6 +129,7 @@ export class Router {
     deadline: Deadline,
   ): Promise<boolean> {
     if (isGatewaysFault(error)) {
+      this.#failedAt.set(gateway, performance.now());
       this.#avoidedUntil.set(gateway, performance.now() + AVOID_MS);
       const next = (this.#gateways.indexOf(gateway) + 1) % this.#gateways.length;
       const serves = error.code === "unavailable";

@@ -247,6 +247,18 @@ test("a second URL takes no time from a slow gateway", async () => {
   assert.deepEqual(await Promise.all(calls), Array(4).fill([7n, 403, "credited"]).flat());
 });
 
+test("a gateway that failed once is soon asked again beside a silent one", async () => {
+  let requests = 0;
+  const flaky = await serve((_, response) => {
+    if (requests++ === 0) response.destroy();
+    else response.end(WALLET);
+  });
+  const client = connect({ url: [flaky, await serve(() => undefined)], deadlineMs: 60_000 });
+  const began = performance.now();
+  assert.equal((await client.wallet(1)).final, 7n);
+  assert.ok(performance.now() - began < 10_000);
+});
+
 test("a refusal is not sure while another gateway has the request", async () => {
   const refusing = await serve(({ url }, response) => {
     if (url?.includes("batch")) response.end(JSON.stringify({ results: [REFUSAL] }));

@@ -32,9 +32,9 @@ from ._settings import Settings
 from ._types import MISDIRECTED, Json, TollgateError
 from ._waiting import Belongings, Waiter
 
-# How long a gateway that was chosen only to save time is asked alone. Any other has half of the
-# time that is left.
-_HINTED_HEAD_START_S = 0.5
+# How long a gateway is asked alone if it was chosen only to save time, or because another has just
+# failed and may be back. Any other has half of the time that is left.
+_SHORT_HEAD_START_S = 0.5
 _STAND_INS_MAX = 3
 _STAND_IN_PAUSE_S = 0.05
 # The most of a call's remaining time that it spends on looking for a better gateway.
@@ -59,6 +59,8 @@ class Request:
     is_in_doubt: bool = False
     """Whether a try that failed may have had an effect. No later refusal rules that out."""
     tries_under_way: int = 0
+    first_gateway: int | None = None
+    """The first that was asked without a hint."""
 
 
 class Network(NamedTuple):
@@ -128,15 +130,20 @@ class Sender:
             request.wallet = None
             if hinted is not None:
                 try:
-                    slow_at = min(monotonic() + _HINTED_HEAD_START_S, deadline.after_share(0.5))
+                    slow_at = _after_short_head_start(deadline)
                     return await self._ask(hinted, request, body, deadline, slow_at)
                 except TollgateError as error:
                     if error.code not in ("unreachable", *MISDIRECTED) or not deadline.allows_try():
                         raise
             gateway = first = gateways.usual
+            if request.first_gateway is None:
+                request.first_gateway = first
             while True:
                 try:
-                    slow_at = deadline.after_share(0.5)
+                    if gateway == request.first_gateway:
+                        slow_at = deadline.after_share(0.5)
+                    else:
+                        slow_at = _after_short_head_start(deadline)
                     return await self._ask(gateway, request, body, deadline, slow_at)
                 except TollgateError as error:
                     gateway = self._next_or_raise(gateway, first, error)
@@ -347,6 +354,10 @@ def _read(response: Response, is_answer: Callable[[Any, Json], bool], subject: A
     if refusal:
         raise refusal
     return answer
+
+
+def _after_short_head_start(deadline: Deadline) -> float:
+    return min(monotonic() + _SHORT_HEAD_START_S, deadline.after_share(0.5))
 
 
 def _is_gateways_fault(error: TollgateError) -> bool:
