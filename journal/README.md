@@ -745,14 +745,14 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [559](bugs/bug-559-void-beside-a-group.md) | A void that raced a group was never answered |
 | [560](bugs/bug-560-fixed-times-fail-at-size.md) | Fixed times fail at size (open) |
 | [561](bugs/bug-561-busy-wallet-waited-for-ever.md) | A busy wallet could not be swept or charged back |
-| [562](bugs/bug-562-gateway-keeps-a-stuck-connection.md) | A gateway keeps a stuck connection (open) |
-| [563](bugs/bug-563-bytes-read-twice-under-gvisor.md) | Servers read bytes twice under gVisor (open) |
+| [562](bugs/bug-562-gateway-keeps-a-stuck-connection.md) | A gateway kept a stuck connection |
+| [563](bugs/bug-563-bytes-read-twice-under-gvisor.md) | Servers read bytes twice under gVisor |
 | [564](bugs/bug-564-sound-payrolls-refused.md) | Sound payrolls were refused |
 | [565](bugs/bug-565-no-alert-at-the-memory-budget.md) | No alert fires when the memory budget refuses wallets (open) |
 | [566](bugs/bug-566-wrong-advice.md) | Some advice is wrong, or too drastic (open) |
-| [567](bugs/bug-567-largest-window-drains-slowly.md) | Escrow takes 17 s to resolve with the largest `window` (open) |
+| [567](bugs/bug-567-largest-window-drains-slowly.md) | Escrow took 17 s to resolve with the largest `window` |
 | [568](bugs/bug-568-two-moves-empty-a-home.md) | Two `replace` commands emptied a home, and both said "Done." |
-| [569](bugs/bug-569-warnings-about-spares.md) | A few lost packets cause a minute of warnings (open) |
+| [569](bugs/bug-569-warnings-about-spares.md) | A few lost packets caused a minute of warnings |
 | [570](bugs/bug-570-flaws-of-the-dashboard.md) | Smaller flaws of the dashboard |
 | [571](bugs/bug-571-the-combiner-runs-the-callers-generators.md) | A shared Python client ran its callers' generators on another thread |
 | [572](bugs/bug-572-the-url-flag-loses-to-the-environment.md) | `--url` lost to `TOLLGATE_CLUSTER` |
@@ -822,3 +822,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [643](bugs/bug-643-retry-from-another-payer.md) | The last run paid a row that another payer had retried |
 | [644](bugs/bug-644-typescript-dropped-kept.md) | TypeScript's events dropped `kept` |
 | [645](bugs/bug-645-own-key-of-another-rows-retry.md) | A row's own key could be that of another row's retry |
+| [670](bugs/bug-670-dev-lost-its-ports.md) | `dev` hung where its ports were ephemeral ones |

@@ -105,6 +105,10 @@ is what it would be on that date, when the horizon has to move. The shard then t
 **Events are misdated while most of a shard's clocks are wrong.** Let two clocks of three say one date, and the third another. The messages and the disks are the same whether the two are wrong or the third is,
 and the shard must date its events in both cases. Asking other shards only takes more wrong clocks. This is [bug 213](bugs/bug-213-most-clocks-wrong.md).
 
+**A new hold waits while the clocks of a bare majority differ.** Its answer and its event give `expires_at_ms`, which is the time of the grant plus the lifetime that was asked for. Let two seats of three read 0 and 60, with the third away. Either clock may be the right one, and the messages are the same.
+An expiry by the first ends a hold a minute early if the second is right, and so rejects a capture that came in time. One by the second lets a capture through a minute late if the first is right. Both are for good, while a wait loses nothing.
+We sketched an op that would lengthen holds by the doubt, up to a minute. It is the second of those errors, and payrolls read a hold's grant from its expiry, so it was not built. This is the wait of seed 1400000216.
+
 **No release can make a period agree while `288e0d4b` may lead** ([bug 350](bugs/bug-350-period-differs-by-leader.md)). Let the clocks have stepped back under `d3b4137`. Replica A replayed that step and has a record of it, and B started from a later snapshot and has none.
 `288e0d4b` answers by its own record, does not compare it with its peers', and has no operation that sets it. So A and B give two answers for one complete period while every machine of a later release is down, or before one is installed. Whatever that release then answers contradicts one of them, and a refusal takes neither back.
 

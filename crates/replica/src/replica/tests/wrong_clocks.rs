@@ -1,6 +1,6 @@
 //! A shard with a retention, whose leader's clock is wrong while its followers' are right.
 
-use tollgate_ledger::{Grant, Period, Scope, TokenLimits};
+use tollgate_ledger::{Amount, Grant, Kind, Period, Scope, Tier, TokenLimits, Transfer};
 use tollgate_wire::{Call, Refusal, Reply, Request, Token};
 
 use super::{
@@ -76,6 +76,25 @@ fn a_clock_that_may_be_slow_refuses_no_right_key() {
     shard.leave_leader_behind(60_000);
     assert!(shard.issue(0), "{:?}", shard.answer);
     assert!(!shard.issue(60_000));
+}
+
+/// It has no fix: the same readings come from one slow clock and from one fast one, and need different expiries.
+#[test]
+#[should_panic(expected = "the hold waits")]
+fn a_hold_is_granted_although_the_clocks_of_a_bare_majority_differ() {
+    let mut shard = Shard::with_a_seat_unheard();
+    assert!(shard.issue(0));
+    shard.leave_leader_behind(60_000);
+    let (id, kind) = (shard.id(0), Kind::Hold { expires_in_ms: 5_000 });
+    let transfer = Transfer::new(id.clone(), kind, Amount(1));
+    shard.send(Request::Submit {
+        transfer,
+        tier: Tier::Safe,
+        handling: false.into(),
+        after: vec![],
+    });
+    shard.pass(3_000);
+    assert!(shard.replicas[0].books().hold(&id).is_some(), "the hold waits");
 }
 
 /// Bug 345.
