@@ -21,6 +21,8 @@ struct Shard {
     forgotten: u64,
     /// So many listings of the wallets each see it forget an event, whoever is reading.
     steps_under_way: u32,
+    /// So many spans are outdated by the time that they arrive.
+    outdated_spans: u32,
     /// So many pages are empty, unless somebody asks for events. After the last, it forgets for good.
     pages_left: Option<u32>,
 }
@@ -37,7 +39,10 @@ impl Shard {
                 Reply::Status(status.into())
             }
             Request::Span(_) => {
-                Reply::Span(Span { after: self.forgotten, through: LAST_EVENT, is_complete: true })
+                let span = Span { after: self.forgotten, through: LAST_EVENT, is_complete: true };
+                self.forgotten += u64::from(self.outdated_spans > 0);
+                self.outdated_spans = self.outdated_spans.saturating_sub(1);
+                Reply::Span(span)
             }
             Request::Wallets(_) => self.wallets(),
             Request::Feed { after: Some(after), .. } if after.event < self.forgotten => {
@@ -97,17 +102,32 @@ impl Shard {
 
 #[tokio::test]
 async fn it_starts_again_after_steps_that_were_under_way() {
-    Shard { forgotten: 5, steps_under_way: 3, pages_left: None }.export().await.unwrap();
+    Shard { forgotten: 5, steps_under_way: 3, outdated_spans: 3, pages_left: None }
+        .export()
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
 async fn but_not_for_ever() {
-    let shard = Shard { forgotten: 5, steps_under_way: u32::MAX, pages_left: None };
+    let shard =
+        Shard { forgotten: 5, steps_under_way: 0, outdated_spans: u32::MAX, pages_left: None };
     let error = shard.export().await.unwrap_err();
     assert!(format!("{error:#}").contains("no longer has the period's events"), "{error:#}");
 }
 
 #[tokio::test]
 async fn it_asks_for_the_oldest_events_at_once_while_the_wallets_are_listed() {
-    Shard { forgotten: 5, steps_under_way: 0, pages_left: Some(1_000) }.export().await.unwrap();
+    Shard { forgotten: 5, steps_under_way: 0, outdated_spans: 0, pages_left: Some(1_000) }
+        .export()
+        .await
+        .unwrap();
+}
+
+/// Bug 560. Other readers have used up the time for which the horizon waits.
+#[tokio::test]
+async fn the_horizon_may_move_during_every_listing() {
+    let shard =
+        Shard { forgotten: 5, steps_under_way: u32::MAX, outdated_spans: 0, pages_left: None };
+    shard.export().await.unwrap();
 }
