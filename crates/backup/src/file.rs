@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{Read, Seek},
+    io::{BufWriter, Read, Seek, Write},
     marker::PhantomData,
     path::{Path, PathBuf},
 };
@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::AsyncWriteExt;
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{Event, ShardId};
 use tollgate_wire::frame::{self, FRAME_BYTES_MAX};
 
 const READ_BYTES: u64 = 1 << 20;
@@ -94,6 +94,36 @@ async fn in_time<T>(path: &Path, work: impl Future<Output = std::io::Result<T>>)
     result.unwrap_or_else(|late| Err(late.into())).with_context(|| unwritable(path))
 }
 
+/// Events that are kept on disk for a while, in a file without a name.
+pub(crate) struct Spool {
+    dir: PathBuf,
+    file: BufWriter<File>,
+    frame: Vec<u8>,
+}
+
+impl Spool {
+    pub fn create(dir: &Path) -> Result<Self> {
+        let file = tempfile::tempfile_in(dir).with_context(|| unwritable(dir))?;
+        Ok(Self { dir: dir.into(), file: BufWriter::new(file), frame: Vec::new() })
+    }
+
+    pub fn push(&mut self, event: &Event) -> Result<()> {
+        self.frame.clear();
+        frame::encode(event, &mut self.frame);
+        self.file.write_all(&self.frame).with_context(|| unwritable(&self.dir))
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        self.file.flush().with_context(|| unwritable(&self.dir))
+    }
+
+    /// All that has been flushed. It ends any earlier reading.
+    pub fn read(&self) -> Result<Reader<Event>> {
+        let file = self.file.get_ref().try_clone().and_then(|mut it| it.rewind().map(|()| it));
+        Ok(Reader::new(self.dir.clone(), file.with_context(|| unreadable(&self.dir))?))
+    }
+}
+
 pub(crate) struct Reader<T> {
     path: PathBuf,
     file: File,
@@ -113,7 +143,11 @@ impl<T: DeserializeOwned> Reader<T> {
         let file = file.with_context(|| unreadable(&path))?;
         let sound = hasher.finalize().to_string() == hash;
         ensure!(sound, "{} is damaged, or of another backup; use another copy", path.display());
-        Ok(Self { path, file, buffer: Vec::new(), used: 0, item: PhantomData })
+        Ok(Self::new(path, file))
+    }
+
+    fn new(path: PathBuf, file: File) -> Self {
+        Self { path, file, buffer: Vec::new(), used: 0, item: PhantomData }
     }
 
     fn read(&mut self) -> Result<Option<T>> {

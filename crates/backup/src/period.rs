@@ -2,7 +2,7 @@
 //!
 //! A period without a start also has all that a retention has forgotten, as balances that are brought forward.
 
-use std::{fmt, path::Path};
+use std::{fmt, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -13,7 +13,7 @@ use tollgate_wire::{Refusal, Reply, Request, durable};
 use crate::{
     Backup,
     export::{Forward, History},
-    file::unwritable,
+    file::{Spool, unwritable},
     reminder::Reminder,
     take::{after, fetch_page},
 };
@@ -41,14 +41,22 @@ pub async fn export_period(client: &Client, period: Period, dir: &Path) -> Resul
 }
 
 async fn export_from_shards(client: &Client, period: Period, dir: &Path) -> Result<ExportedPeriod> {
-    // The horizon waits for a reader, but one of its steps may have been under way.
-    for _ in 0..RESTARTS_MAX {
-        match try_export(client, period, dir).await {
-            Err(error) if period.from_ms.is_none() && error.is::<EventsGone>() => {}
-            result => return result,
+    let shards = client.shard_count();
+    let failed = |shard: ShardId| move || format!("cannot export shard {shard}");
+    let span = async |shard| client.span(shard, period).await.with_context(failed(shard));
+    let mut spans = try_join_all((0..shards).map(span)).await?;
+    let apart = client.apart()?;
+    let remind = |(shard, span): (_, &Span)| Reminder::of_events(&apart, shard, after(span.after));
+    let reminders = Vec::from_iter((0..).zip(&spans).map(remind));
+    let mut table = History::create(dir)?;
+    for ((shard, span), _reminder) in (0..).zip(&mut spans).zip(reminders) {
+        let exported = export_shard(client, &mut table, shard, (period, span), dir).await;
+        if let Err(error) = exported.with_context(failed(shard)) {
+            table.discard();
+            return Err(error);
         }
     }
-    try_export(client, period, dir).await
+    finish(table, &spans, dir)
 }
 
 #[derive(Debug)]
@@ -60,53 +68,90 @@ impl fmt::Display for EventsGone {
     }
 }
 
-async fn try_export(client: &Client, period: Period, dir: &Path) -> Result<ExportedPeriod> {
-    let shards = client.shard_count();
-    let failed = |shard: ShardId| move || format!("cannot export shard {shard}");
-    let span = async |shard| client.span(shard, period).await.with_context(failed(shard));
-    let spans = try_join_all((0..shards).map(span)).await?;
-    let apart = client.apart()?;
-    let remind = |(shard, span): (_, &Span)| Reminder::of_events(&apart, shard, after(span.after));
-    let reminders = Vec::from_iter((0..).zip(&spans).map(remind));
-    let mut table = History::create(dir)?;
-    for ((shard, span), _reminder) in (0..).zip(&spans).zip(reminders) {
-        let exported = export_span(client, &mut table, shard, span, period.from_ms.is_none()).await;
-        if let Err(error) = exported.with_context(failed(shard)) {
-            table.discard();
-            return Err(error);
-        }
-    }
-    finish(table, &spans, dir)
-}
-
-async fn export_span(
+/// A period without a start begins with whatever event is the shard's oldest by now, and `span` is updated.
+async fn export_shard(
     client: &Client,
     table: &mut History,
     shard: ShardId,
-    span: &Span,
-    is_from_start: bool,
+    (period, span): (Period, &mut Span),
+    dir: &Path,
 ) -> Result<()> {
-    if is_from_start && span.after > 0 {
-        let (mut balances, mut place, mut latest) = (Forward::default(), Some(0), 0);
+    let (place, inherited) = ((shard, client.shard_map()), client.forks(shard).await?.inherited());
+    if period.from_ms.is_some() {
+        let write = |number, event: &_| table.add(place, inherited, number, event);
+        return each_event(client, shard, (span.after, span.through), write).await;
+    }
+    let Oldest { spool, listing } = Oldest::fetch(client, shard, (period, span), dir).await?;
+    let events = || spool.read().map(|events| (span.after + 1..).zip(events));
+    if let Some(Listing { mut balances, .. }) = listing {
+        for (number, event) in events()? {
+            balances.undo(number, &event?);
+        }
+        balances.write(table, span.after)?;
+    }
+    events()?
+        .take_while(|&(number, _)| number <= span.through)
+        .try_for_each(|(number, event)| table.add(place, inherited, number, &event?))
+}
+
+/// A shard's events from its oldest on. They are fetched in one go, since a horizon waits only so long for its
+/// readers, and another reader may have used that time up.
+struct Oldest {
+    spool: Spool,
+    /// Set if anything is forgotten. The spool then has every event that the listing includes.
+    listing: Option<Listing>,
+}
+
+/// A shard's wallets, whose pages were read between two of its events.
+struct Listing {
+    balances: Forward,
+    events: RangeInclusive<u64>,
+}
+
+impl Oldest {
+    async fn fetch(
+        client: &Client,
+        shard: ShardId,
+        (period, span): (Period, &mut Span),
+        dir: &Path,
+    ) -> Result<Self> {
+        let mut listing: Option<Listing> = None;
+        for _ in 0..=RESTARTS_MAX {
+            if span.after > 0 && listing.is_none() {
+                listing = Some(Listing::fetch(client, shard).await?);
+            }
+            *span = client.span(shard, period).await?;
+            listing.take_if(|it| *it.events.start() < span.after);
+            if span.after > 0 && listing.is_none() {
+                continue;
+            }
+            let last = listing.as_ref().map_or(0, |it| *it.events.end()).max(span.through);
+            let mut spool = Spool::create(dir)?;
+            match each_event(client, shard, (span.after, last), |_, it| spool.push(it)).await {
+                Err(error) if error.is::<EventsGone>() => {}
+                result => {
+                    return result.and_then(|()| spool.flush()).map(|()| Self { spool, listing });
+                }
+            }
+        }
+        bail!(EventsGone)
+    }
+}
+
+impl Listing {
+    async fn fetch(client: &Client, shard: ShardId) -> Result<Self> {
+        let (mut balances, mut place) = (Forward::default(), Some(0));
+        let (mut first, mut last) = (u64::MAX, 0);
         while let Some(from) = place {
             let reply = client.insist(shard, Request::Wallets(from)).await?;
             let Reply::Wallets { wallets, last_event, next } = reply else {
                 bail!("it sent no wallets")
             };
             balances.add(wallets, last_event);
-            (place, latest) = (next, last_event);
+            (place, first, last) = (next, first.min(last_event), last_event);
         }
-        let undo = |number, event: &_| {
-            balances.undo(number, event);
-            Ok(())
-        };
-        each_event(client, shard, (span.after, latest), undo).await?;
-        balances.write(table, span.after)?;
+        Ok(Self { balances, events: first..=last })
     }
-    let inherited = client.forks(shard).await?.inherited();
-    let write =
-        |number, event: &_| table.add((shard, client.shard_map()), inherited, number, event);
-    each_event(client, shard, (span.after, span.through), write).await
 }
 
 pub(crate) async fn each_event(

@@ -13,6 +13,7 @@
 use std::{
     fs::{self, File},
     path::Path,
+    sync::Mutex,
     time::Duration,
 };
 
@@ -122,10 +123,16 @@ async fn fetch(
             announce_backup(client).await;
         }
         let begun = if tried > 0 { Some(runs::last_events(patient).await?) } else { None };
-        let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
+        // A shard would let go of its books while it, or any other, is still adding up.
+        let reminders = Mutex::new(Vec::new());
+        let remind = |number| {
+            let each = (0..client.shard_count()).map(|it| Reminder::of_books(&apart, it, number));
+            *reminders.lock().expect("no holder panics") = each.collect();
+        };
+        let checkpoint = client.take_checkpoint_telling(remind).await;
+        let checkpoint = checkpoint.context("cannot take a checkpoint")?;
         ensure!(!client.is_outdated(), "the shards have been doubled");
-        let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
-        let mut reminders = Vec::from_iter((0..client.shard_count()).map(remind)).into_iter();
+        let mut reminders = reminders.into_inner().expect("nothing has panicked").into_iter();
         let place = |(shard, cut): (ShardId, &Cut)| {
             Bookmark::new(&apart, shard, starts[usize::from(shard)].event.max(cut.forgotten))
         };

@@ -1,8 +1,9 @@
 //! Taking a checkpoint, or reading one: every shard's cut under one number.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 use tollgate_ledger::{Cut, ShardId, Torn, Totals};
 use tollgate_wire::{PendingCut, Refusal, ReplicaStatus, Reply, Request};
 
@@ -10,6 +11,10 @@ use crate::{Backing, Client, Error, ErrorKind, admin::into_status};
 
 /// How many numbers are tried when other checkpoints keep overtaking ours, or leaders keep changing.
 const TRIES_MAX: usize = 8;
+/// While a shard adds up its books, it is asked this often whether it is still there.
+const WATCH_GAP: Duration = Duration::from_secs(1);
+/// How long one request waits for the sums. Each has a place at the leader until they are ready.
+const SUMS_WAIT: Duration = Duration::from_secs(60);
 
 /// The whole cluster at one consistent cut.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,8 +77,18 @@ impl Missing {
 
 impl Client {
     /// Cuts a new checkpoint, which holds everything that was committed before this call.
+    ///
+    /// It waits for as long as the shards take to add up their books. The deadline bounds only their silence.
     pub async fn take_checkpoint(&self) -> Result<Checkpoint, Missing> {
-        let (number, replies) = self.cut_anew().await?;
+        self.take_checkpoint_telling(|_| {}).await
+    }
+
+    /// Does what [`Self::take_checkpoint`] does, and calls `announce` with each number before it asks for that cut.
+    pub async fn take_checkpoint_telling(
+        &self,
+        announce: impl Fn(u64),
+    ) -> Result<Checkpoint, Missing> {
+        let (number, replies) = self.cut_anew(&announce).await?;
         Ok(Checkpoint::new(number, replies))
     }
 
@@ -83,7 +98,7 @@ impl Client {
     ) -> Result<(Checkpoint, Backing), Missing> {
         let mut changed = Vec::new();
         for _ in 0..TRIES_MAX {
-            let (number, replies) = self.cut_anew().await?;
+            let (number, replies) = self.cut_anew(&|_| {}).await?;
             changed = (0..).zip(&replies).filter(|(_, it)| it.1.is_none()).map(|it| it.0).collect();
             let checkpoint = Checkpoint::new(number, replies);
             if let Some(backing) = checkpoint.backing.clone() {
@@ -95,11 +110,17 @@ impl Client {
         Err(Missing(changed.into_iter().map(|shard| (shard, error.clone())).collect()))
     }
 
-    async fn cut_anew(&self) -> Result<(u64, Vec<(Cut, Option<PendingCut>)>), Missing> {
-        self.across_doublings(|client| async move { client.cut_each().await }).await
+    async fn cut_anew(
+        &self,
+        announce: &impl Fn(u64),
+    ) -> Result<(u64, Vec<(Cut, Option<PendingCut>)>), Missing> {
+        self.across_doublings(|client| async move { client.cut_each(announce).await }).await
     }
 
-    async fn cut_each(&self) -> Result<(u64, Vec<(Cut, Option<PendingCut>)>), Missing> {
+    async fn cut_each(
+        &self,
+        announce: &impl Fn(u64),
+    ) -> Result<(u64, Vec<(Cut, Option<PendingCut>)>), Missing> {
         // A deposed leader would name a number that its successor has cut long ago. A read finds
         // the true ones, and those are then asked.
         self.gather(Request::Balances(Vec::new()), Ok).await?;
@@ -107,14 +128,42 @@ impl Client {
         loop {
             let next = self.leaders().await?.iter().map(|each| each.checkpoint + 1).max();
             let number = next.expect("a cluster has shards");
+            announce(number);
             let cut = async |shard| {
-                let first = self.insist(shard, Request::Checkpoint(number)).await?;
+                let first = tokio::select! {
+                    biased;
+                    reply = self.await_sums(shard, number) => reply?,
+                    error = self.watch_cut(shard, number) => return Err(error),
+                };
                 self.whole_cut(shard, number, first).await
             };
             tries += 1;
             match all_or_none(join_all((0..self.shard_count()).map(cut)).await) {
                 Err(missing) if missing.was_overtaken() && tries < TRIES_MAX => {}
                 cuts => return cuts.map(|cuts| (number, cuts)),
+            }
+        }
+    }
+
+    async fn await_sums(&self, shard: ShardId, number: u64) -> Result<Reply, Error> {
+        let patient = self.with_deadline(SUMS_WAIT);
+        loop {
+            match patient.insist(shard, Request::Checkpoint(number)).await {
+                Err(Error { kind: ErrorKind::Deadline, .. }) => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns only if the shard falls silent, or has not made the cut by the deadline.
+    async fn watch_cut(&self, shard: ShardId, number: u64) -> Error {
+        let began = Instant::now();
+        loop {
+            sleep(WATCH_GAP.min(self.deadline())).await;
+            match self.insist(shard, Request::Status).await.and_then(into_status) {
+                Ok(status) if status.checkpoint >= number || began.elapsed() < self.deadline() => {}
+                Ok(_) => return Error::unknown(ErrorKind::Deadline),
+                Err(error) => return error,
             }
         }
     }

@@ -12,7 +12,7 @@ use crate::{placement, ports::Ports};
 
 /// A replica that takes longer counts as down.
 const REPLICA_WAIT: Duration = Duration::from_secs(3);
-/// How long the decision may take, and then the new shards.
+/// How long the decision may take, and then each further shard that begins to serve.
 const STEP_MAX: Duration = Duration::from_secs(300);
 const POLL: Duration = Duration::from_millis(100);
 
@@ -102,7 +102,7 @@ pub async fn refresh(client: &Client) -> u16 {
 /// Waits until there are at least so many `shards`, each with a leader that serves and reaches all others, and no
 /// doubling is under way. `progress` is told how many of them do.
 pub async fn await_shards(client: &Client, shards: u16, progress: impl Fn(usize)) -> Result<()> {
-    let start = Instant::now();
+    let (mut most, mut risen_at) = (0, Instant::now());
     loop {
         let count = refresh(client).await;
         let replies = client.with_deadline(REPLICA_WAIT).ask_all(Request::Status).await;
@@ -120,8 +120,11 @@ pub async fn await_shards(client: &Client, shards: u16, progress: impl Fn(usize)
         if serving == replies.len() && serving >= shards.into() {
             return Ok(());
         }
+        if serving > most {
+            (most, risen_at) = (serving, Instant::now());
+        }
         ensure!(
-            start.elapsed() < STEP_MAX,
+            risen_at.elapsed() < STEP_MAX,
             "only {serving} of {shards} shards serve; `tollgate status` says why"
         );
         sleep(POLL).await;

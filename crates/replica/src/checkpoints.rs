@@ -43,7 +43,8 @@ pub(crate) struct Checkpoints {
     seats: u8,
     /// The number of the cut that is being summed, and the books of those that come after it.
     summing: Option<Since<u64>>,
-    unsummed: VecDeque<Since<Unsummed>>,
+    /// With whether a client had asked for each before it was cut.
+    unsummed: VecDeque<Since<(Unsummed, bool)>>,
     cuts: VecDeque<Since<Cut>>,
     /// With the time at which each was last wanted, and whether a backup has asked for its pages.
     frozen: VecDeque<Since<(Books, Instant, bool)>>,
@@ -77,7 +78,12 @@ impl Checkpoints {
         books: &mut Books,
         leading: bool,
     ) {
-        push_bounded(&mut self.unsummed, Since { after, at, of: books.freeze_for_checkpoint() });
+        // Sums may take longer than the time between two cuts, and a client's must still get its turn.
+        if self.unsummed.len() == CUTS_MAX {
+            self.unsummed.remove(self.unsummed.iter().position(|each| !each.of.1).unwrap_or(0));
+        }
+        let of = (books.freeze_for_checkpoint(), self.asked > after);
+        self.unsummed.push_back(Since { after, at, of });
         if leading {
             // Audits must not displace the books of a backup that takes long.
             if self.frozen.len() == CUTS_MAX {
@@ -136,8 +142,9 @@ impl Checkpoints {
         if self.summing.is_none()
             && let Some(next) = self.unsummed.pop_front()
         {
-            self.summing = Some(Since { after: next.after, at: next.at, of: next.of.checkpoint() });
-            out.books_to_sum = Some(next.of);
+            self.summing =
+                Some(Since { after: next.after, at: next.at, of: next.of.0.checkpoint() });
+            out.books_to_sum = Some(next.of.0);
         }
         out.diverged |= self.dissent() > usize::from(self.seats / 2);
     }
@@ -151,7 +158,10 @@ impl Checkpoints {
         for seat in (0..self.seats).filter(|&seat| seat != self.node.seat) {
             out.peers.push((Node { seat, ..self.node }, digest.clone().into()));
         }
-        push_bounded(&mut self.cuts, Since { after, at, of: cut });
+        if self.cuts.len() == CUTS_MAX {
+            self.cuts.pop_front();
+        }
+        self.cuts.push_back(Since { after, at, of: cut });
         self.dissent = self.count_dissent();
     }
 }
@@ -164,13 +174,29 @@ impl Sums for Checkpoints {
     fn is_summing(&self, number: u64) -> bool {
         let covers = |after, through| after < number && number <= through;
         self.summing.iter().any(|it| covers(it.after, it.of))
-            || self.unsummed.iter().any(|it| covers(it.after, it.of.checkpoint()))
+            || self.unsummed.iter().any(|it| covers(it.after, it.of.0.checkpoint()))
     }
 }
 
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
-    if queue.len() == CUTS_MAX {
-        queue.pop_front();
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{MemoryArchive, Op};
+
+    use super::*;
+
+    /// Bug 560.
+    #[test]
+    fn a_clients_cut_is_summed_however_many_others_follow_it() {
+        let (mut books, now) = (Books::new(0, 1), Instant::now());
+        let mut checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
+        for number in 1..20 {
+            if number == 3 {
+                checkpoints.note_asked(number);
+            }
+            books.apply(&Op::Cut(number), 0, &mut MemoryArchive::default()).unwrap();
+            checkpoints.begin(now, (number - 1, Position::default()), &mut books, true);
+            checkpoints.poll(now, &mut Output::default());
+        }
+        assert_eq!([2, 3, 4].map(|it| checkpoints.is_summing(it)), [false, true, false]);
     }
-    queue.push_back(item);
 }

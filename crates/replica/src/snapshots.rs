@@ -18,8 +18,6 @@ use crate::{
 
 /// The least time between the starts of two fetches, so that donors who refuse are not flooded.
 const FETCH_GAP: Duration = Duration::from_millis(20);
-/// A snapshot that takes longer than this to save is reported to the operator.
-const SLOW_SAVE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Snapshots {
     node: Node,
@@ -356,9 +354,11 @@ impl Snapshots {
     }
 
     /// What to tell an operator, if the disk is taking long over a snapshot.
-    pub fn slow_save(&self, now: Instant) -> Option<Trouble> {
+    pub fn slow_save(&self, now: Instant, books: &Books) -> Option<Trouble> {
         let time = now - self.saving_since?;
-        (time > SLOW_SAVE).then_some(Trouble::SlowSnapshot { ms: time.as_millis() as u64 })
+        let size = self.fetched_books().unwrap_or(books).size_in_wallets();
+        (time > Trouble::snapshot_time_max(size))
+            .then_some(Trouble::SlowSnapshot { ms: time.as_millis() as u64 })
     }
 
     /// What to tell an operator, if this replica is waiting for a snapshot.

@@ -74,7 +74,10 @@ impl Cuts {
     /// Notes the lots, and returns the op that cuts a new checkpoint.
     fn propose(&mut self, cx: &Context, speculation: &Speculation, number: u64) -> Op {
         if self.cuts.len() == CUTS_MAX {
-            self.cuts.pop_front();
+            let is_awaited = |numbers: &RangeInclusive<_>| {
+                self.auditors.iter().any(|it| numbers.contains(&it.1))
+            };
+            self.cuts.remove(self.cuts.iter().position(|it| !is_awaited(&it.0)).unwrap_or(0));
         }
         // A payment within the shard has both of its sides here, so they are noted together.
         let held = speculation.dependents_within_shard(cx.books);

@@ -30,7 +30,12 @@ impl Pace {
         Self { rest: rest_for(period), until: Instant::now().checked_add(period * 3 / 4) }
     }
 
-    pub fn rest(&self) -> Duration {
-        self.until.filter(|&until| Instant::now() < until).map_or(Duration::ZERO, |_| self.rest)
+    /// Makes its rests end after `time` at the latest.
+    pub fn within(self, time: Duration) -> Self {
+        Self { until: self.until.min(Instant::now().checked_add(time)), ..self }
+    }
+
+    pub fn rest_at(&self, now: Instant) -> Duration {
+        self.until.filter(|&until| now < until).map_or(Duration::ZERO, |_| self.rest)
     }
 }

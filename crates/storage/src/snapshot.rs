@@ -8,7 +8,7 @@ use std::{borrow::Cow, io, mem, sync::Arc, time::Instant};
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_ledger::{Binder, Books, Event, Horizon, PAGES, encode};
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, Trouble};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -40,6 +40,7 @@ const ADDED_BYTES_FREE: u64 = 32 << 10;
 /// Encoding takes a tenth of the time that writing may, so the books are encoded first and let go.
 pub struct Pages {
     last_event: u64,
+    size_in_wallets: u64,
     horizon: Horizon,
     encoded: Vec<Vec<u8>>,
     /// Set if they were too large to encode all at once.
@@ -64,12 +65,18 @@ impl Pages {
 
     fn new(books: Books, encoded: Vec<Vec<u8>>, since: Option<Position>) -> Self {
         let (last_event, horizon) = (books.last_event(), books.horizon().clone());
+        let size_in_wallets = books.size_in_wallets();
         let rest = (encoded.len() < PAGES).then_some(books);
-        Self { last_event, horizon, rest, encoded, since, kept: None }
+        Self { last_event, size_in_wallets, horizon, rest, encoded, since, kept: None }
     }
 
     pub fn is_increment(&self) -> bool {
         self.since.is_some()
+    }
+
+    /// For a snapshot whose predecessor began at `before`. Its rests must never make the disk look slow.
+    fn pace(&self, before: Instant) -> Pace {
+        Pace::since(before).within(Trouble::snapshot_time_max(self.size_in_wallets) / 2)
     }
 
     fn iter(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
@@ -173,7 +180,7 @@ impl Snapshots {
         if pages.kept.is_some() {
             self.stop_resting();
         }
-        let pace = Pace::since(mem::replace(&mut self.begun_at, Instant::now()));
+        let pace = pages.pace(mem::replace(&mut self.begun_at, Instant::now()));
         let mut last_event = None;
         if let Some(archive) = &self.archive {
             archive.make_durable(pages.last_event)?;
@@ -334,9 +341,20 @@ fn take_pages<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<Pages
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tollgate_ledger::{MemoryArchive, Op, WalletId};
 
     use super::*;
+
+    /// Bug 560.
+    #[test]
+    fn a_snapshot_stops_resting_long_before_it_would_count_as_slow() {
+        let now = Instant::now();
+        let pace = Pages::of(Books::new(0, 1)).pace(now - Duration::from_secs(65));
+        let rests = |time| !pace.rest_at(now + time).is_zero();
+        assert!(rests(Duration::ZERO) && !rests(Trouble::snapshot_time_max(0) * 3 / 4));
+    }
 
     #[test]
     fn books_are_let_go_unless_they_are_too_large_and_give_the_same_pages_either_way() {

@@ -94,6 +94,12 @@ pub enum DiskEvidence {
 }
 
 impl Trouble {
+    /// How long a snapshot of books of this [size](tollgate_ledger::Books::size_in_wallets) may take before it is
+    /// [slow](Self::SlowSnapshot).
+    pub fn snapshot_time_max(size_in_wallets: u64) -> std::time::Duration {
+        std::time::Duration::from_micros(30_000_000 + 4 * size_in_wallets)
+    }
+
     /// A stable name, for programs and metrics.
     pub fn code(&self) -> &'static str {
         match self {

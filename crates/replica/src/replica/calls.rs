@@ -400,7 +400,7 @@ impl<A: Archive> Replica<A> {
             self.is_disk_full
                 .then_some(Trouble::DiskFull)
                 .or_else(archive)
-                .or_else(|| self.snapshots.slow_save(self.now))
+                .or_else(|| self.snapshots.slow_save(self.now, self.books()))
         };
         let may_wait = self.is_reconciling() || !self.consensus.is_reconciled();
         let others = || self.recovery.reconciliation_trouble(self.applied).filter(|_| may_wait);

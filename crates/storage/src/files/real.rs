@@ -269,7 +269,7 @@ impl Files for RealFiles {
     }
 
     fn rest(&self, pace: Pace) {
-        thread::sleep(pace.rest().max(REST_MIN));
+        thread::sleep(pace.rest_at(std::time::Instant::now()).max(REST_MIN));
     }
 }
 
