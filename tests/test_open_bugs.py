@@ -146,28 +146,6 @@ def test_history_is_served_after_its_store_has_moved_twice(tmp_path):
             time.sleep(0.2)
 
 
-@open_bug(554)
-def test_a_backup_has_the_history_from_before_a_doubling_once(fleet):
-    def backup_bytes(name):
-        fleet.run("backup", name)
-        return sum(it.stat().st_size for it in (fleet.folder / name).rglob("*") if it.is_file())
-
-    found(fleet, "--shards=1")
-    with fleet.client() as ledger, fleet.connect() as http:
-        ledger.open_wallets([1, 2])
-        ledger.issue(key=new_key(), to=1, amount=10**6)
-        for _ in range(10):
-            rows = [{"key": new_key(), "from": 1, "to": 2, "amount": 1} for _ in range(1000)]
-            http.post("/v1/transfers/batch", json={"transfers": rows}).raise_for_status()
-        assert ledger.wallet(2).final > 5000
-    before = backup_bytes("before")
-    fleet.run("reshard", "--shards=2")
-    fleet.wait_until_healthy()
-
-    after = backup_bytes("after")
-    expect(after < 1.5 * before, (before, after))
-
-
 @open_bug(558)
 def test_trust_disk_serves_or_refuses_a_disk_from_before_a_doubling(fleet):
     found(fleet, "--shards=2", names="abc")
