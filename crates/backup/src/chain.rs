@@ -15,10 +15,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Event, ShardId};
 use tollgate_wire::{Cluster, Cursor};
 
-use crate::{
-    Backup, Manifest,
-    file::{Part, Reader},
-};
+use crate::{Backup, Manifest, file::Part, shared::Events};
 
 /// The backup that another adds to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,10 +101,9 @@ impl Link {
         taken_in.into_iter().chain([beside]).filter_map(|it| it.canonicalize().ok()).find(is_twin)
     }
 
-    /// Opens its own file of a shard's events, which checks the hash.
-    fn open(&self, shard: ShardId) -> Result<Reader<Event>> {
-        let hash = &self.manifest.shards[usize::from(shard)].events_hash;
-        Reader::open(Part::Events.path(&self.dir, shard), hash)
+    /// Opens its own files of a shard's events, which checks their hashes.
+    fn open(&self, shard: ShardId) -> Result<Events> {
+        self.manifest.open_events(&self.dir, shard)
     }
 
     fn events(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Event>> + use<>> {
@@ -154,7 +150,7 @@ impl Manifest {
 }
 
 impl Backup {
-    /// All of a shard's events. Only one file is open at a time.
+    /// All of a shard's events. Only the files of one backup are open at a time.
     pub(crate) fn events(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Event>>> {
         Ok(self.links(shard)?.into_iter().rev().flat_map(move |link| {
             let (events, error) = match link.events(shard) {
@@ -174,8 +170,10 @@ impl Backup {
     fn links(&self, shard: ShardId) -> Result<Vec<&Link>> {
         let earlier = self.chain[1..].iter().filter(|link| link.is_read(shard.into()));
         let links = Vec::from_iter(self.chain[..1].iter().chain(earlier));
-        for path in links.iter().map(|link| Part::Events.path(&link.dir, shard)) {
-            path.metadata().with_context(|| crate::file::unreadable(&path))?;
+        for link in &links {
+            for path in link.manifest.files_of(shard).map(|it| Part::Events.path(&link.dir, it)) {
+                path.metadata().with_context(|| crate::file::unreadable(&path))?;
+            }
         }
         Ok(links)
     }
@@ -246,7 +244,7 @@ impl Backup {
         ensure!(flaw.is_none(), "in {dir} {}; {WITHOUT_BASE}", flaw.as_deref().unwrap_or_default());
         let end = |shard| {
             for link in self.links(shard)? {
-                link.open(shard).context("a backup that adds to it could not be restored")?;
+                _ = link.open(shard).context("a backup that adds to it could not be restored")?;
             }
             let books = self.books(shard)?;
             let (term, nonce) = books.last_leader();

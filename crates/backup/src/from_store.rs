@@ -1,6 +1,7 @@
 //! Making a backup's folder from an object store, so that all which reads a backup can read a store too.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeSet,
     fmt, fs,
     path::{Path, PathBuf},
@@ -11,11 +12,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Cut, PAGES, ShardId};
+use tollgate_storage::{Relay, fork_between};
 use tollgate_store::{Moment, Replayed, Source, block_on};
 use tollgate_wire::{Cluster, StoreStatus, durable};
 
 use crate::{
-    Backup, Manifest, ShardManifest,
+    Backup, Manifest, ShardManifest, Shared,
     file::{Part, Writer, unwritable},
     flaw, folder,
     turns::replay_each,
@@ -129,11 +131,23 @@ fn write(
     let absent =
         |it: &tollgate_consensus::Position| ShardManifest { term: it.term, ..Default::default() };
     let shards = Mutex::new(Vec::from_iter(moment.positions().iter().map(|it| (absent(it), None))));
-    replay_each(&Vec::from_iter(wanted), |shard| {
+    let replayed_shards = Relay::new(wanted.iter().copied());
+    replay_each(&Vec::from_iter(wanted.iter().copied()), |shard| {
+        let baton = replayed_shards.baton(shard);
         let scratch = Scratch::new(Part::Replay.path(dir, shard))?;
         let mut replayed = source.replay(moment, shard, u64::MAX, scratch.path())?;
         replayed.finish_doubling(shard, moment.shard_count())?;
-        let (listed, cut) = block_on(write_shard(&replayed, dir))?;
+        let (forks, cut) = (replayed.books.forks(), replayed.books.cut());
+        baton.pass((forks.to_vec(), cut.forgotten));
+        let kin =
+            wanted.range(..shard).filter_map(|&it| Some((fork_between(forks, shard, it)?, it)));
+        let shared =
+            kin.max_by_key(|&(fork, it)| (fork.event, Reverse(it))).and_then(|(fork, lower)| {
+                let (_, forgotten) =
+                    replayed_shards.wait(lower).filter(|it| it.0.contains(&fork))?;
+                Shared::plan(&cut, (lower, *forgotten), fork.event)
+            });
+        let listed = block_on(write_shard(&replayed, (&cut, shared), dir))?;
         shards.lock().expect("nothing panics with it")[usize::from(shard)] = (listed, Some(cut));
         Ok(replayed.books.size_in_wallets())
     })?;
@@ -155,18 +169,24 @@ fn write(
     Backup::new(dir, manifest)
 }
 
-async fn write_shard(replayed: &Replayed, dir: &Path) -> Result<(ShardManifest, Cut)> {
-    let (books, cut) = (&replayed.books, replayed.books.cut());
+async fn write_shard(
+    replayed: &Replayed,
+    (cut, shared): (&Cut, Option<Shared>),
+    dir: &Path,
+) -> Result<ShardManifest> {
+    let books = &replayed.books;
     let mut file = Writer::create(Part::Books.path(dir, books.shard())).await?;
     for number in 0..PAGES {
         file.append(&[Bytes::from(books.page(number))]).await?;
     }
     let books_hash = file.finish().await?;
     let mut file = Writer::create(Part::Events.path(dir, books.shard())).await?;
-    for (_, events) in replayed.events(cut.forgotten) {
+    let (gap, mut before) = (shared.map_or(0..0, |it| it.bounds(cut)), cut.forgotten..);
+    for (_, mut events) in replayed.events(cut.forgotten) {
+        events.retain(|_| before.next().is_some_and(|it| !gap.contains(&it)));
         file.append(&events).await?;
     }
     let (digest, events, events_hash) =
         (cut.digest.hash, cut.last_event - cut.forgotten, file.finish().await?);
-    Ok((ShardManifest { digest, events, term: cut.term, books_hash, events_hash }, cut))
+    Ok(ShardManifest { digest, events, term: cut.term, books_hash, events_hash, shared })
 }

@@ -6,7 +6,8 @@
 //! shard-0.events   every event kept, up to the cut: the history, and the memory of every ID
 //! ```
 //!
-//! An [incremental](chain) backup leaves out the events that an earlier one has.
+//! An [incremental](chain) backup leaves out the events that an earlier one has, and the halves of a doubled
+//! shard have their [shared] events in one file.
 //!
 //! A checkpoint is a consistent cut: no shard has applied a receipt that its source has not yet
 //! written. So books restored from it are a state that the cluster could have been in, had every
@@ -27,6 +28,7 @@ mod period;
 mod reminder;
 mod restore;
 mod runs;
+mod shared;
 mod take;
 #[cfg(test)]
 mod tests;
@@ -42,6 +44,7 @@ pub use from_store::{Fetched, Scratch, StoreMoment};
 pub use later::{Later, Sought, later_events};
 pub use manifest::{Manifest, ShardManifest};
 pub use period::{ExportedPeriod, export_period};
+pub use shared::Shared;
 use tollgate_client::Checkpoint;
 use tollgate_ledger::{BadPage, Binder, Books, Cut, ShardId, ShardMap, Totals};
 use tollgate_wire::Cursor;

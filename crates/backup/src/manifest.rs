@@ -66,6 +66,9 @@ pub struct ShardManifest {
     pub books_hash: String,
     /// The BLAKE3 hash of its file of events.
     pub events_hash: String,
+    /// Set if that file leaves some to another shard's. Formats before 12 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shared: Option<crate::Shared>,
 }
 
 /// The file. The format is read first, since the rest may be of any shape.

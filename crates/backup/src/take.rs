@@ -24,7 +24,7 @@ use tollgate_ledger::{Cut, Event, PAGES, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
-    Backup, Base, Manifest, ShardManifest,
+    Backup, Base, Manifest, ShardManifest, Shared,
     chain::WITHOUT_BASE,
     file::{Part, Writer},
     flaw, folder, history,
@@ -164,18 +164,30 @@ async fn fetch(
         if runs::is_torn(patient, &checkpoint.cuts, (begun, ended)).await? {
             continue;
         }
+        let gaps = each_shard(&checkpoint, |shard, _| {
+            find_shared(patient, shard, &checkpoint.cuts, &starts)
+        });
+        let Some(gaps) = gaps.await? else { continue };
         let events = each_shard(&checkpoint, |shard, cut| {
             let (start, end) = (starts[usize::from(shard)], ends[usize::from(shard)].1);
             let bookmark = &bookmarks[usize::from(shard)];
-            fetch_events(patient, dir, shard, cut, (start, end), bookmark)
+            fetch_events(patient, dir, shard, cut, (start, gaps[usize::from(shard)], end), bookmark)
         });
         let Some(events) = events.await? else { continue };
-        let describe = |((cut, books_hash), events_hash): ((&Cut, _), _)| {
+        let describe = |(((cut, books_hash), events_hash), gap): (((&Cut, _), _), Option<Gap>)| {
             let (digest, events, term) =
                 (cut.digest.hash, cut.last_event - cut.forgotten, cut.term);
-            ShardManifest { digest, events, term, books_hash, events_hash }
+            ShardManifest {
+                digest,
+                events,
+                term,
+                books_hash,
+                events_hash,
+                shared: gap.map(|it| it.0),
+            }
         };
-        let shards = checkpoint.cuts.iter().zip(books).zip(events).map(describe).collect();
+        let shards =
+            checkpoint.cuts.iter().zip(books).zip(events).zip(gaps).map(describe).collect();
         return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect()));
     }
     bail!(
@@ -220,6 +232,31 @@ async fn resume(
     bail!("it has lost commits that the base holds; {WITHOUT_BASE}")
 }
 
+/// The events that a shard leaves to another, and its cursor at the last of them.
+type Gap = (Shared, Cursor);
+
+/// Gives none if the shard has forgotten or lost events since the cut.
+async fn find_shared(
+    client: &Client,
+    shard: ShardId,
+    cuts: &[Cut],
+    starts: &[Cursor],
+) -> Result<Option<Option<Gap>>> {
+    let Some((lower, last)) = client.forks(shard).await?.birth() else { return Ok(Some(None)) };
+    let (cut, theirs) = (&cuts[usize::from(shard)], &cuts[usize::from(lower)]);
+    let inherits = |it: ShardId| starts[usize::from(it)].event > cuts[usize::from(it)].forgotten;
+    let shared = Shared::plan(cut, (lower, theirs.forgotten), last.event);
+    let Some(shared) = shared.filter(|_| !inherits(shard) && !inherits(lower)) else {
+        return Ok(Some(None));
+    };
+    // After a loss of commits, the halves can have different ends of their shared history.
+    if !client.forks(lower).await?.lineage().any(|it| it == (lower, last)) {
+        return Ok(Some(None));
+    }
+    let page = fetch_page(client, shard, last.event, after(last.event - 1)).await?;
+    Ok(page.map(|(_, cursor)| Some((shared, Cursor { notice: (0, 0), ..cursor }))))
+}
+
 /// Gives the file's hash, or none if the shard no longer has the cut.
 async fn fetch_books(
     client: &Client,
@@ -252,12 +289,17 @@ async fn fetch_events(
     dir: &Path,
     shard: ShardId,
     cut: &Cut,
-    (mut cursor, end): (Cursor, Cursor),
+    (mut cursor, mut gap, end): (Cursor, Option<Gap>, Cursor),
     bookmark: &Bookmark,
 ) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
     while cursor.event < cut.last_event {
-        let Some((events, next)) = fetch_page(client, shard, cut.last_event, cursor).await? else {
+        if let Some((_, behind)) = gap.take_if(|it| it.0.bounds(cut).start == cursor.event) {
+            cursor = behind;
+            continue;
+        }
+        let last = gap.map_or(cut.last_event, |it| it.0.bounds(cut).start);
+        let Some((events, next)) = fetch_page(client, shard, last, cursor).await? else {
             return file.finish().await.map(|_| None);
         };
         cursor = Cursor { notice: (0, 0), ..next };

@@ -60,6 +60,7 @@ async fn backup() -> TempDir {
         let mut events = create(Part::Events).await.unwrap();
         events.append(&archive.read(1, usize::MAX)).await.unwrap();
         manifest.shards.push(ShardManifest {
+            shared: None,
             events: books.last_event(),
             digest: books.cut().digest.hash,
             term: TERM,

@@ -1,5 +1,7 @@
 //! Replays only so many shards at once that a machine which can serve has the memory for their books.
 
+use std::{iter, sync::Mutex};
+
 use anyhow::Result;
 use tollgate_ledger::ShardId;
 use tollgate_storage::in_parallel;
@@ -22,14 +24,19 @@ pub(crate) fn replay_each(
     let Some((&first, others)) = shards.split_first() else { return Ok(()) };
     let bytes = replay(first)?.max(1) * WALLET_BYTES;
     let room = (bytes * shards.len() as u64 / PARTS).clamp(BYTES_MIN, BYTES_MAX);
-    let in_turn = others.len().div_ceil((room / bytes).max(1) as usize).max(1);
-    let turns = Vec::from_iter(others.chunks(in_turn));
-    in_parallel(&turns, |some| some.iter().try_for_each(|&shard| replay(shard).map(drop)))
+    // They are begun in their order, so one may wait for any before it.
+    let rest = Mutex::new(others.iter());
+    let next = || rest.lock().expect("no holder panics").next().copied();
+    let workers = vec![(); others.len().min((room / bytes).max(1) as usize)];
+    in_parallel(&workers, |()| {
+        let done = iter::from_fn(next).try_for_each(|shard| replay(shard).map(drop));
+        done.inspect_err(|_| *rest.lock().expect("no holder panics") = [].iter())
+    })
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{collections::HashSet, sync::Mutex, thread};
+    use std::{collections::HashSet, thread};
 
     use super::*;
 

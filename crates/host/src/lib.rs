@@ -128,6 +128,8 @@ pub enum Stop {
     Superseded,
     /// Its copy of the history does not fit on the disk. Delete that before it is started again.
     OutOfRoom,
+    /// Its server has [ordered](tollgate_replica::KinOrder::Restart) that, in order to replace its copy of the history.
+    ForKin,
     /// It has broken an invariant, or its archive has failed. It may be started again from its disk.
     Failed(String),
 }

@@ -19,7 +19,30 @@ const PATIENCE_MAX_MS: u64 = 3_000;
 /// About what a wallet takes in a snapshot.
 const SNAPSHOT_BYTES_PER_WALLET: u64 = 8;
 
+/// The copy that a replica without books wants.
+#[derive(Clone, Copy, Debug)]
+pub struct FirstCopy {
+    /// How much it matters to its shard.
+    pub urgency: Urgency,
+    /// Whether a peer has offered it.
+    pub has_donor: bool,
+    /// Whether its server has the disk and the memory to go on.
+    pub has_room: bool,
+}
+
+/// How a replica is to go on with that, since its server has another half of its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KinOrder {
+    /// As any other replica would.
+    Copy,
+    /// It copies nothing, because it can soon link much of the history.
+    Wait,
+    /// It is to be stopped, so that its history can be replaced.
+    Restart,
+}
+
 pub(crate) struct CopyRoom {
+    pub kin_order: KinOrder,
     /// None unless its server measures that.
     pub disk: Option<DiskRoom>,
     /// Whether it has no books, and no history but what it has copied, and is not mending a damaged one.
@@ -38,6 +61,7 @@ impl CopyRoom {
     pub fn new(is_new: bool, has_moved: bool, random: u64) -> Self {
         let patience_ms = PATIENCE_MIN_MS + random % (PATIENCE_MAX_MS - PATIENCE_MIN_MS);
         Self {
+            kin_order: KinOrder::Copy,
             disk: None,
             is_new,
             has_moved,
@@ -100,7 +124,12 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     fn lack_with(room: &mut CopyRoom, now: Instant, urgency: Urgency, free: u64) -> Option<Lack> {
-        let disk = DiskRoom { free_bytes: free * MIB, reserve_bytes: 424 * MIB, own_bytes: 0 };
+        let disk = DiskRoom {
+            free_bytes: free * MIB,
+            reserve_bytes: 424 * MIB,
+            own_bytes: 0,
+            sealed_bytes: None,
+        };
         room.disk = Some(disk);
         room.review(now, urgency, None, u64::MAX);
         room.lack()

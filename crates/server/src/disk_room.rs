@@ -40,6 +40,8 @@ pub struct Reading {
 #[derive(Default)]
 struct Sizes {
     by_replica: BTreeMap<Node, u64>,
+    /// The part of each that a copy of another half could link. None unless the server is shared.
+    sealed: Option<BTreeMap<Node, u64>>,
     all_bytes: u64,
     largest_snapshot_bytes: u64,
 }
@@ -56,7 +58,13 @@ impl Reading {
             free_bytes: self.volume.free_bytes,
             reserve_bytes: self.reserve_bytes(),
             own_bytes: self.sizes.by_replica.get(&node).copied().unwrap_or(0),
+            sealed_bytes: self.sizes.sealed.as_ref().map(|it| it.get(&node).copied().unwrap_or(0)),
         })
+    }
+
+    /// What background work must leave free for the replicas that serve.
+    pub fn least_free_bytes(&self) -> u64 {
+        self.room_of(Node::joiner(0)).map_or(0, DiskRoom::last_reserve_bytes)
     }
 
     fn reserve_bytes(&self) -> u64 {
@@ -134,11 +142,15 @@ impl Watcher {
     }
 
     fn measure(&self) -> Sizes {
-        let mut sizes = Sizes::default();
+        let sealed = self.server.is_shared().then(BTreeMap::new);
+        let mut sizes = Sizes { sealed, ..Sizes::default() };
         for folder in ReplicaFolder::all(&self.dir, &self.server) {
             let snapshot_bytes = folder.snapshot_bytes();
             let bytes = snapshot_bytes + folder.history_bytes();
             sizes.by_replica.insert(folder.node, bytes);
+            if let Some(sealed) = &mut sizes.sealed {
+                sealed.insert(folder.node, folder.sealed_bytes());
+            }
             sizes.all_bytes += bytes * self.servers;
             sizes.largest_snapshot_bytes = sizes.largest_snapshot_bytes.max(snapshot_bytes);
         }

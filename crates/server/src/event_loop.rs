@@ -262,6 +262,7 @@ impl EventLoop {
                 Some(Event::Disk(reading)) => {
                     for replica in self.host.replicas_mut() {
                         replica.set_disk(reading.is_full(), reading.room_of(replica.node()));
+                        self.lifecycle.review_copy(replica, reading.least_free_bytes());
                     }
                     self.disk = Some(reading);
                 }

@@ -25,6 +25,7 @@ mod donors;
 mod doubling;
 mod event_loop;
 mod events;
+mod kin;
 mod lifecycle;
 mod log_writer;
 pub mod loops;

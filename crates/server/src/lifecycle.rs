@@ -22,7 +22,7 @@ use tollgate_host::{SnapshotOrder, Stop};
 use tollgate_ledger::Unsummed;
 use tollgate_replica::{Boot, Replica, Snapshot};
 use tollgate_storage::{
-    ArchiveHandle, DiskArchive, Folder, Opened, ReplicaFolder, Snapshots, Store,
+    ArchiveHandle, DiskArchive, Folder, Opened, ReplicaFolder, Snapshots, Store, Volume,
 };
 use tollgate_wire::{Cluster, LoopId, Node, ServerId, clock};
 use tracing::{debug, error, info, warn};
@@ -30,6 +30,7 @@ use tracing::{debug, error, info, warn};
 use crate::{
     donors::Donors,
     events::{Event, Notifier},
+    kin::{Kin, Next},
     pool::Pool,
     saved_cluster::SavedCluster,
 };
@@ -81,6 +82,8 @@ pub struct Threads {
     readers: Pool,
     /// One thread, since all shards cut at the same moment and would otherwise take every core.
     summer: Pool,
+    /// It starts its own, to link the history that replicas share.
+    kin: Kin,
 }
 
 impl Threads {
@@ -94,13 +97,14 @@ impl Threads {
             savers: Pool::new("snapshot", threads, tollgate_storage::give_way, notifier)?,
             readers: Pool::new("log reader", 1, || {}, notifier)?,
             summer: Pool::new("checkpoint", 1, tollgate_storage::give_way, notifier)?,
+            kin: Kin::default(),
         })
     }
 
     fn share(&self, notifier: &Notifier) -> Self {
         let pools = [&self.loaders, &self.savers, &self.readers, &self.summer];
         let [loaders, savers, readers, summer] = pools.map(|pool| pool.share(notifier));
-        Self { loaders, savers, readers, summer }
+        Self { loaders, savers, readers, summer, kin: self.kin.clone() }
     }
 }
 
@@ -111,6 +115,8 @@ struct Seat {
     failures: u32,
     /// Set if what it has copied is to be deleted before its next start.
     is_out_of_room: bool,
+    /// What else is to be done to that, for the sake of the history that it shares.
+    for_kin: Option<Next>,
 }
 
 enum State {
@@ -158,8 +164,13 @@ impl Lifecycle {
         self.is_settled = false;
         let is_served = |it: &Node| self.event_loop.serves(it.shard, cluster.shard_count());
         for node in self.server.nodes(&self.view).into_iter().filter(is_served) {
-            let new =
-                Seat { state: State::Down(now), cluster: None, failures: 0, is_out_of_room: false };
+            let new = Seat {
+                state: State::Down(now),
+                cluster: None,
+                failures: 0,
+                is_out_of_room: false,
+                for_kin: None,
+            };
             self.seats.entry(node).or_insert(new);
         }
     }
@@ -178,7 +189,7 @@ impl Lifecycle {
                 self.server.runs(&self.view, node) && self.view.is_on(node, &self.machine);
             if is_ours {
                 (seat.state, seat.cluster) = (State::Loading, Some(self.view.clone()));
-                due.push((node, seat.is_out_of_room));
+                due.push((node, (seat.is_out_of_room, seat.for_kin.take())));
             }
             is_ours
         });
@@ -186,13 +197,18 @@ impl Lifecycle {
         // A shard's first seat is to lead it, and must keep up for a while before it may. The rest go
         // by shard, so that machines which start together give each shard all its replicas together.
         due.sort_by_key(|(node, _)| (node.seat != 0, node.shard));
-        for (node, drops_copy) in due {
+        for (node, (drops_copy, for_kin)) in due {
             let (view, machine) = (self.view.clone(), self.machine.clone());
             let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
             let (donors, leaves_old) = (self.donors.clone(), self.leaves_old_version);
             let server = self.server.clone();
             self.threads.loaders.run(move || {
-                let dropped = if drops_copy { store.drop_copy(&view, node) } else { Ok(0) };
+                let dropped = match for_kin {
+                    Some(Next::Adopt) => store.adopt_linked(&view, node).map(|()| 0),
+                    _ if drops_copy => store.drop_copy(&view, node),
+                    Some(Next::DropCopy) => store.drop_copy(&view, node).map(|_| 0),
+                    None => Ok(0),
+                };
                 let loaded = dropped.map_err(anyhow::Error::from).and_then(|bytes| {
                     let folder = ReplicaFolder::of(&dir, &server, &view, node)?;
                     give_up_shared_history((&store, &donors), &view, &folder)?;
@@ -227,10 +243,22 @@ impl Lifecycle {
         replica
     }
 
+    /// Has a replica share history with the server's other halves of its shard, while the disk has so much free.
+    pub fn review_copy(&self, replica: &mut Replica<DiskArchive>, least_free_bytes: u64) {
+        let (cluster, dir) = (replica.cluster(), &self.dir);
+        if self.server.is_shared() && (cluster.doublings > 0 || cluster.restored_from.is_some()) {
+            let folder = |node| ReplicaFolder::of(dir, &self.server, &self.view, node).ok();
+            let dir = dir.clone();
+            let has_room =
+                move || Volume::of(&dir).is_ok_and(|it| it.free_bytes >= least_free_bytes);
+            self.threads.kin.review(replica, folder, has_room);
+        }
+    }
+
     /// Takes note that the host has dropped a replica. Fails if that is the end of the server.
     pub fn note_stopped(&mut self, now: Instant, node: Node, stop: Stop) -> Result<()> {
         self.is_settled = false;
-        let view = self.view.clone();
+        let (view, for_kin) = (self.view.clone(), self.threads.kin.note_stopped(node));
         let seat = self.seat(node);
         let State::Running { since, archive, folder, .. } =
             std::mem::replace(&mut seat.state, State::Down(now))
@@ -257,6 +285,10 @@ impl Lifecycle {
             Stop::Superseded => {
                 let pause = self.restart_later(now, node);
                 warn!(%node, "another data folder has claimed this seat; claiming it back in {pause:?}");
+                return Ok(());
+            }
+            Stop::ForKin => {
+                seat.for_kin = for_kin;
                 return Ok(());
             }
             Stop::OutOfRoom => {

@@ -1,7 +1,11 @@
 //! Work on many replicas' files at once, while no server is running.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    collections::BTreeMap,
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread,
 };
 
@@ -23,4 +27,41 @@ pub fn in_parallel<T: Sync, E: Send>(
         let threads = Vec::from_iter((0..count.min(items.len())).map(|_| scope.spawn(drain)));
         threads.into_iter().try_for_each(|thread| thread.join().expect("the work panicked"))
     })
+}
+
+/// The results of work on several items, for work on later ones that builds on them. All must be begun in
+/// their order, and each may wait only for earlier ones.
+pub struct Relay<K, T>(BTreeMap<K, OnceLock<Option<T>>>);
+
+/// The duty to give one item's result. If it is dropped, those who wait for that get none.
+pub struct Baton<'a, T>(&'a OnceLock<Option<T>>);
+
+impl<K: Ord, T> Relay<K, T> {
+    /// For these items.
+    pub fn new(items: impl IntoIterator<Item = K>) -> Self {
+        Self(items.into_iter().map(|it| (it, OnceLock::new())).collect())
+    }
+
+    /// The work on an item must take this before anything can fail.
+    pub fn baton(&self, item: K) -> Baton<'_, T> {
+        Baton(&self.0[&item])
+    }
+
+    /// Waits until the work on an item has given its result, or has failed.
+    pub fn wait(&self, item: K) -> Option<&T> {
+        self.0[&item].wait().as_ref()
+    }
+}
+
+impl<T> Baton<'_, T> {
+    /// Gives the result.
+    pub fn pass(&self, result: T) {
+        _ = self.0.set(Some(result));
+    }
+}
+
+impl<T> Drop for Baton<'_, T> {
+    fn drop(&mut self) {
+        _ = self.0.set(None);
+    }
 }

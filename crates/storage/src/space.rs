@@ -4,9 +4,11 @@
 
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
+use tollgate_ledger::Fork;
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
@@ -14,8 +16,10 @@ use crate::{
     snapshot::SNAPSHOT, store::folder_name, store::seat_of_folder,
 };
 
-/// A history that is being deleted has this name, so that no opening finds a part of one.
+/// This marker is there while a history is being deleted, so that no opening believes a part of one.
 pub(crate) const DROPPED: &str = "dropped";
+/// An archive that is being made of links to another half's has this name, until it is adopted.
+pub(crate) const LINKED_ARCHIVE: &str = "archive.linked";
 /// The size of a folder with more files than this is estimated from so many.
 const SAMPLE_FILES: usize = 512;
 
@@ -87,9 +91,41 @@ impl ReplicaFolder {
         fs::metadata(self.path.join(SNAPSHOT)).map_or(0, |it| it.len())
     }
 
-    /// The size of its history. A copy of it would also have the files that it shares with another half.
+    /// The size of its history, with the files that it shares with another half.
     pub fn history_bytes(&self) -> u64 {
         folder_bytes(&self.path.join(ARCHIVE))
+    }
+
+    /// How much of that is in files which another half could link.
+    pub fn sealed_bytes(&self) -> u64 {
+        archive::SEALED_TABLES
+            .iter()
+            .map(|it| folder_bytes(&self.path.join(ARCHIVE).join(it)))
+            .sum()
+    }
+
+    /// Makes an archive for its [next opening](crate::Store::adopt_linked), of the events after the `forgotten`
+    /// ones that it shares with `source` through this `fork`. Gives false if `source` has dropped some of them.
+    pub fn link_history(
+        &self,
+        source: &Self,
+        forgotten: u64,
+        fork: Fork,
+        goes_on: impl Fn() -> bool,
+    ) -> Result<bool> {
+        // Its history would no longer be where the operator has put it.
+        if let Some(why) = self.unlinkable(&source.path) {
+            return Err(io::Error::other(format!("it {why}")).into());
+        }
+        self.discard_linked();
+        let (from, to) = (source.path.join(ARCHIVE), self.path.join(LINKED_ARCHIVE));
+        archive::link((&from, &to), forgotten, (fork.event, fork.leader), goes_on)
+            .inspect_err(|_| self.discard_linked())
+    }
+
+    /// Deletes such an archive, as far as it can.
+    pub fn discard_linked(&self) {
+        _ = fs::remove_dir_all(self.path.join(LINKED_ARCHIVE));
     }
 
     /// Deletes parts of a history that was set aside, until the volume has so much free. The index goes
@@ -114,11 +150,25 @@ pub(crate) fn entries(dir: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> 
     fs::read_dir(dir).into_iter().flatten().flatten()
 }
 
-pub(crate) fn folder_bytes(dir: &Path) -> u64 {
+fn folder_bytes(dir: &Path) -> u64 {
+    bytes_of(dir, |_| true)
+}
+
+/// What deleting the folder would free.
+pub(crate) fn unshared_bytes(dir: &Path) -> u64 {
+    bytes_of(dir, |file| file.nlink() == 1)
+}
+
+fn bytes_of(dir: &Path, counts: fn(&fs::Metadata) -> bool) -> u64 {
     let (folders, files): (Vec<_>, Vec<_>) =
         entries(dir).partition(|it| it.file_type().is_ok_and(|it| it.is_dir()));
     let step = files.len().div_ceil(SAMPLE_FILES).max(1);
-    let sample = files.iter().step_by(step).flat_map(fs::DirEntry::metadata).map(|it| it.len());
+    let sample = files
+        .iter()
+        .step_by(step)
+        .flat_map(fs::DirEntry::metadata)
+        .filter(counts)
+        .map(|it| it.len());
     sample.sum::<u64>() * step as u64
-        + folders.iter().map(|it| folder_bytes(&it.path())).sum::<u64>()
+        + folders.iter().map(|it| bytes_of(&it.path(), counts)).sum::<u64>()
 }

@@ -173,10 +173,19 @@ impl<A: Archive> Store<A> {
     /// Deletes the history that a replica without a snapshot has copied so far, and gives its size.
     /// The replica must not be open.
     pub fn drop_copy(&self, cluster: &Cluster, node: Node) -> Result<u64> {
+        Ok(self.claim_if_new(cluster, node)?.map_or(Ok(0), |it| it.0.drop_history())?)
+    }
+
+    /// Replaces that history with the one that has been [linked](crate::ReplicaFolder::link_history) for it.
+    pub fn adopt_linked(&self, cluster: &Cluster, node: Node) -> Result<()> {
+        Ok(self.claim_if_new(cluster, node)?.map_or(Ok(()), |it| it.0.adopt_linked())?)
+    }
+
+    /// A replica's folder, unless that has books.
+    fn claim_if_new(&self, cluster: &Cluster, node: Node) -> Result<Option<Folder>> {
         let id = GroupId::new(cluster, node)?;
         let folder = self.claim_folder(id, &folder_name(&self.0.server, id))?;
-        let has_books = crate::snapshot::index(&*folder.0)? > 0;
-        Ok(if has_books { 0 } else { folder.0.drop_history()? })
+        Ok((crate::snapshot::index(&*folder.0)? == 0).then_some(folder))
     }
 
     /// Reads back entries that an open replica has evicted. It waits for the disk. After an error

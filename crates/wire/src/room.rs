@@ -20,6 +20,9 @@ pub struct RoomStatus {
     pub wallets_max: Option<u64>,
     /// Set while it needs a copy of its shard, and has no room for that.
     pub lack: Option<Lack>,
+    /// How many of its shard's events are forgotten, and so are no part of its history.
+    #[serde(default)]
+    pub forgotten: u64,
 }
 
 impl RoomStatus {
@@ -36,6 +39,9 @@ pub struct DiskRoom {
     pub reserve_bytes: u64,
     /// The size of this replica's snapshot and history, or 0 until that has been measured.
     pub own_bytes: u64,
+    /// How much of that is in files which the halves of a shard can share. None if its server shares none with a copy.
+    #[serde(default)]
+    pub sealed_bytes: Option<u64>,
 }
 
 impl DiskRoom {

@@ -19,6 +19,8 @@ const BUDGET_PER_HOLDS: u64 = 8;
 pub struct Rooms {
     shards: BTreeMap<ShardId, Size>,
     machines: BTreeMap<String, Room>,
+    /// By shard: how many shards there were before each doubling, and about how much of its files is from then.
+    inherited: BTreeMap<ShardId, Vec<(ShardId, u64)>>,
     /// Where each seat is.
     places: BTreeMap<Node, String>,
     /// The shards that refuse new wallets already, since one of their servers is full.
@@ -42,6 +44,8 @@ struct Room {
     wallets: u64,
     wallets_max: Option<u64>,
     replicas: usize,
+    /// Whether a copy links the history that another half has there.
+    links: bool,
 }
 
 impl Size {
@@ -57,6 +61,15 @@ impl Size {
     }
 }
 
+/// It takes the events that a replica keeps to be of one size.
+fn inherited(status: &ReplicaStatus) -> Vec<(ShardId, u64)> {
+    let Some(RoomStatus { disk, forgotten, .. }) = status.room else { return Vec::new() };
+    let kept = |last: u64| u128::from(last.saturating_sub(forgotten));
+    let sealed_bytes = u128::from(disk.sealed_bytes.unwrap_or(0));
+    let bytes = |last| (sealed_bytes * kept(last) / kept(status.last_event).max(1)) as u64;
+    status.forks.iter().map(|(shards, last)| (*shards, bytes(last.event))).collect()
+}
+
 impl Rooms {
     /// Takes the statuses of the seats' holders, and those of the `joiners`.
     pub fn new(cluster: &Cluster, holders: &[ReplicaStatus], joiners: &[ReplicaStatus]) -> Self {
@@ -67,6 +80,7 @@ impl Rooms {
             // Replicas merge their indexes at different times, which holds some keys twice.
             if size.bytes > 0 && (known.bytes == 0 || size.bytes < known.bytes) {
                 known.bytes = size.bytes;
+                rooms.inherited.insert(status.node.shard, inherited(status));
             }
             if size.wallets > known.wallets {
                 (known.wallets, known.holds) = (size.wallets, size.holds);
@@ -88,13 +102,19 @@ impl Rooms {
             let Some(report) = reports.min_by_key(|it| spare(it.disk)) else { continue };
             // Those that are still copying will take as much as their peers.
             let unfinished = own.filter(|it| it.role == Role::Rejoining && Size::of(it).bytes > 0);
-            let owed =
-                unfinished.map(|it| (rooms.size(it.node).cost() - Size::of(it).cost()).max(0));
+            let unfinished = BTreeMap::from_iter(unfinished.map(|it| (it.node, Size::of(it))));
+            let links = report.disk.sealed_bytes.is_some();
+            let owed = unfinished.iter().map(|(&node, &has)| {
+                let is_earlier =
+                    |it: &&Node| links && (**it < node || !unfinished.contains_key(it));
+                rooms.cost_beside(node, has, nodes.iter().filter(is_earlier).copied())
+            });
             let room = Room {
                 spare_bytes: spare(report.disk) - owed.sum::<i128>(),
                 wallets: nodes.iter().map(|&it| rooms.size(it).wallets).sum(),
                 wallets_max: report.wallets_max,
                 replicas: nodes.len(),
+                links,
             };
             if room.wallets_max.is_some_and(|most| room.wallets >= most) {
                 rooms.full_shards.extend(nodes.iter().map(|it| it.shard));
@@ -113,7 +133,7 @@ impl Rooms {
         }
         let most = room.wallets_max.filter(|_| room.replicas > 0)?;
         // A full server is a little over its budget. Its successor may be too, if no shard suffers by that.
-        let tenants = self.places.iter().filter(|it| it.1 == to).map(|it| *it.0);
+        let tenants = self.tenants(to);
         let is_full = |node: Node| self.full_shards.contains(&node.shard);
         let mut excess = 0;
         if tenants.clone().all(is_full) {
@@ -131,8 +151,9 @@ impl Rooms {
     pub fn take(&mut self, node: Node, to: &str) {
         let (size, cost) = (self.size(node), self.cost(node, to));
         let Some(from) = self.places.insert(node, to.into()).filter(|it| it != to) else { return };
+        let freed = self.cost_beside(node, Size::default(), self.tenants(&from));
         if let Some(room) = self.machines.get_mut(&from) {
-            room.spare_bytes += size.cost();
+            room.spare_bytes += freed;
             (room.wallets, room.replicas) = (room.wallets - size.wallets, room.replicas - 1);
         }
         if let Some(room) = self.machines.get_mut(to) {
@@ -179,7 +200,23 @@ impl Rooms {
 
     fn cost(&self, node: Node, to: &str) -> i128 {
         let copied = self.copied.get(&(node, to.into())).copied().unwrap_or_default();
-        (self.size(node).cost() - copied.cost()).max(0)
+        let links = self.machines.get(to).is_some_and(|it| it.links);
+        self.cost_beside(node, copied, self.tenants(to).filter(|_| links))
+    }
+
+    /// What a replica that `has` so much is yet to take, on a disk where it shares history with any of the `others`.
+    fn cost_beside(&self, node: Node, has: Size, others: impl Iterator<Item = Node>) -> i128 {
+        let inherited = self.inherited.get(&node.shard).map_or(&[][..], Vec::as_slice);
+        let shared = others.filter(|it| it.shard != node.shard).filter_map(|other| {
+            let fork = inherited.iter().rfind(|(it, _)| other.shard % it == node.shard % it);
+            fork.map(|&(_, bytes)| bytes)
+        });
+        let there = has.cost().max(shared.max().unwrap_or(0).into());
+        (self.size(node).cost() - there).max(0)
+    }
+
+    fn tenants(&self, machine: &str) -> impl Iterator<Item = Node> + Clone {
+        self.places.iter().filter(move |it| it.1 == machine).map(|it| *it.0)
     }
 }
 
@@ -202,7 +239,7 @@ mod tests {
             for machine in told {
                 let replicas = nodes_on(cluster, &machine.name).len();
                 let wallets = SHARD.wallets * replicas as u64;
-                let room = Room { spare_bytes, wallets, wallets_max, replicas };
+                let room = Room { spare_bytes, wallets, wallets_max, replicas, links: true };
                 rooms.machines.insert(machine.name.clone(), room);
             }
             rooms
@@ -242,6 +279,24 @@ mod tests {
         assert!(
             refusal(rooms(&shards, 6_800, 179), &moves).contains("c needs --memory for 1 more")
         );
+    }
+
+    /// Bug 554. Shards 0 and 2 were one, and so were 1 and 3.
+    #[test]
+    fn history_that_a_machine_has_already_takes_no_room_there_and_frees_none() {
+        let doubled = |spare_bytes| {
+            let mut rooms = rooms(&["ab", "ab", "cb", "ab"], spare_bytes, 999);
+            rooms.inherited.extend((0..4).map(|shard| (shard, vec![(2, 3_000)])));
+            rooms.machines.values_mut().for_each(|it| it.links = true);
+            rooms
+        };
+        assert_eq!(refusal(doubled(400), &[(0, "c")]), "");
+        assert!(refusal(doubled(399), &[(0, "c")]).contains("c needs"));
+        assert!(refusal(doubled(3_399), &[(1, "c")]).contains("c needs"));
+        assert_eq!(refusal(doubled(3_800), &[(1, "c"), (3, "c")]), "");
+        let mut rooms = doubled(0);
+        rooms.take(Node { shard: 1, seat: 0 }, "new");
+        assert_eq!(rooms.machines["a"].spare_bytes, 400);
     }
 
     #[test]

@@ -369,6 +369,7 @@ impl<A: Archive> Replica<A> {
                 size_in_wallets: books.size_in_wallets(),
                 wallets_max: (wallets_max < usize::MAX).then_some(wallets_max as u64),
                 lack: self.lack(),
+                forgotten: books.horizon().forgotten(),
             }),
             is_reconciled: self.consensus.would_outlast_a_restart(),
             resharding: doubling::resharding(self.cluster(), books, self.leader.as_ref()),

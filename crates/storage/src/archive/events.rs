@@ -44,7 +44,7 @@ use crate::{
 
 /// A table has about 3 MB.
 const TABLE_BLOCKS: u64 = if cfg!(test) { 16 } else { 1 << 10 };
-const TABLE_EVENTS: u64 = TABLE_BLOCKS * BLOCK_EVENTS;
+pub(super) const TABLE_EVENTS: u64 = TABLE_BLOCKS * BLOCK_EVENTS;
 /// The piece after a table's blocks, which has the end of each.
 const OFFSETS: u64 = TABLE_BLOCKS;
 const OFFSETS_BYTES: usize = TABLE_BLOCKS as usize * size_of::<u32>() + CHECKSUM_BYTES;
@@ -222,6 +222,14 @@ impl Events {
     /// Makes event number `last` the last of `head`, and that the durable head. Nobody may be reading.
     /// The later blocks stay in their files until they are overwritten.
     pub fn cut_back(&self, head: &mut Head, last: u64) -> Result<()> {
+        *head = self.head_at(head, last)?;
+        self.has_life.store(false, SeqCst);
+        self.disk.clear_cache();
+        self.replace_head(head)
+    }
+
+    /// What `head` would be if its events ended with number `last`.
+    pub fn head_at(&self, head: &Head, last: u64) -> Result<Head> {
         let (table, mut offsets, mut partial) = (last / TABLE_EVENTS, Vec::new(), Vec::new());
         if !last.is_multiple_of(TABLE_EVENTS) {
             offsets = self.offsets(head, table)?;
@@ -239,10 +247,7 @@ impl Events {
         let anchor = if head.anchor <= last { head.anchor } else { 0 };
         let origins = Origins { last_block, ..head.origins.clone() };
         let copied = head.copied.filter(|&(number, _)| number <= last);
-        *head = Head { last, anchor, offsets, partial, origins, copied, ..*head };
-        self.has_life.store(false, SeqCst);
-        self.disk.clear_cache();
-        self.replace_head(head)
+        Ok(Head { last, anchor, offsets, partial, origins, copied, ..*head })
     }
 
     /// Makes `head` the durable head.
@@ -267,7 +272,7 @@ impl Events {
     /// Verifies the last table with a number below `below`, and gives its number and size.
     pub fn verify(&self, below: u64) -> Result<Option<(u64, u64)>> {
         let head = self.head();
-        let is_begun = head.offsets.last().is_some_and(|&end| end > 0);
+        let is_begun = head.has_begun_table();
         let mut kept =
             head.floor.dropped / TABLE_EVENTS..below.min(head.table() + u64::from(is_begun));
         let Some(table) = kept.next_back() else { return Ok(None) };
@@ -352,6 +357,11 @@ impl Head {
     /// The table of the next event.
     pub fn table(&self) -> u64 {
         self.last / TABLE_EVENTS
+    }
+
+    /// Whether that table has a file.
+    pub fn has_begun_table(&self) -> bool {
+        self.offsets.last().is_some_and(|&end| end > 0)
     }
 
     /// Fails unless the file of a table with these `offsets` is the one that this head was written for.

@@ -25,7 +25,7 @@ use crate::{error::Result, recovery::EVENTS_HEAD};
 
 const MARKER: &str = "replacing-index";
 /// About so many events make one write of the index. Their keys take 16 MB.
-const WRITE_EVENTS: usize = if cfg!(test) { 1 << 9 } else { 1 << 18 };
+pub(super) const WRITE_EVENTS: usize = if cfg!(test) { 1 << 9 } else { 1 << 18 };
 
 /// Whether a crash has left parts of two indexes.
 pub(super) fn was_interrupted(disk: &Disk) -> Result<bool> {
@@ -112,7 +112,9 @@ fn build(draft: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> Result<(
     tracing::info!("indexing the {count} events of an earlier release again, in {folder}");
     let (store, mut writer) = Store::open_index(draft, events, head, pacing)?;
     for first in kept.clone().step_by(WRITE_EVENTS) {
-        writer.index_stored(&store, first..kept.end.min(first + WRITE_EVENTS as u64))?;
+        writer.index_stored(&store, first..kept.end.min(first + WRITE_EVENTS as u64), |_, _| {
+            Ok(false)
+        })?;
         while store.merge_index(&writer.0, writer.floor())? {}
     }
     let Writer(head) = writer;

@@ -75,7 +75,7 @@ pub(crate) trait Files: Send + Sync {
         Ok(())
     }
 
-    /// Deletes this folder's archive, all at once as far as an opening can tell, and gives its size.
+    /// Deletes this folder's archive, all at once as far as an opening can tell, and gives the room that this frees.
     fn drop_history(&self) -> io::Result<u64> {
         Ok(0)
     }
@@ -84,6 +84,14 @@ pub(crate) trait Files: Send + Sync {
     fn finish_dropping(&self) -> io::Result<()> {
         Ok(())
     }
+
+    /// Replaces this folder's archive with the one that has been made of links to another half's, if there is one.
+    fn adopt_linked(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Deletes that one, as far as it can.
+    fn discard_linked(&self) {}
 
     /// Whether another folder may have this very file, which must then not be written to.
     fn is_linked(&self, _name: &str) -> bool {

@@ -21,7 +21,7 @@ use crate::{
     fork::STAGED,
     gauge::Gauge,
     recovery::ARCHIVE,
-    space::{self, DROPPED},
+    space::{self, DROPPED, LINKED_ARCHIVE},
     unreadable::Source,
 };
 
@@ -231,15 +231,40 @@ impl Files for RealFiles {
     }
 
     fn drop_history(&self) -> io::Result<u64> {
-        let history = self.path.join(ARCHIVE);
-        let bytes = space::folder_bytes(&history);
-        unless_absent(fs::rename(history, self.path.join(DROPPED)))?;
+        let bytes = space::unshared_bytes(&self.path.join(ARCHIVE));
+        self.open(DROPPED)?;
         self.sync_names()?;
         self.finish_dropping().map(|()| bytes)
     }
 
+    /// The folders stay, since any of them may be a volume, or a symbolic link to one.
     fn finish_dropping(&self) -> io::Result<()> {
-        links::remove(&self.path.join(DROPPED))
+        for folder in archive::WRITTEN_FOLDERS.map(|it| self.path.join(ARCHIVE).join(it)) {
+            let Some(files) = unless_absent(fs::read_dir(&folder))? else { continue };
+            for file in files {
+                let path = file?.path();
+                if !path.is_dir() {
+                    fs::remove_file(path)?;
+                }
+            }
+            fs::File::open(folder)?.sync_all()?;
+        }
+        links::remove(&self.path.join(DROPPED))?;
+        self.sync_names()
+    }
+
+    fn adopt_linked(&self) -> io::Result<()> {
+        let (linked, history) = (self.path.join(LINKED_ARCHIVE), self.path.join(ARCHIVE));
+        if linked.try_exists()? {
+            self.drop_history()?;
+            links::remove(&history)?;
+            fs::rename(linked, history)?;
+        }
+        self.sync_names()
+    }
+
+    fn discard_linked(&self) {
+        _ = links::remove(&self.path.join(LINKED_ARCHIVE));
     }
 
     fn is_linked(&self, name: &str) -> bool {
@@ -300,5 +325,23 @@ impl File for fs::File {
 
     fn begin_filling(&mut self) -> io::Result<()> {
         if self.metadata()?.len() == 0 { self.set_len(SECTOR_BYTES as u64) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 655.
+    #[test]
+    fn a_history_on_another_volume_is_deleted_there_and_stays_linked() {
+        let (dir, volume) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        std::os::unix::fs::symlink(volume.path(), dir.path().join(ARCHIVE)).unwrap();
+        fs::create_dir_all(volume.path().join("events/tables")).unwrap();
+        let files = ["events/current", "events/tables/0", "notes"].map(|it| volume.path().join(it));
+        files.iter().for_each(|it| fs::write(it, "data").unwrap());
+        RealFiles::lock(dir.path()).unwrap().drop_history().unwrap();
+        assert_eq!(files.map(|it| it.exists()), [false, false, true]);
+        assert!(dir.path().join(ARCHIVE).is_symlink() && !dir.path().join(DROPPED).exists());
     }
 }

@@ -3,6 +3,7 @@
 
 mod copies;
 mod crash_loop;
+mod kin;
 mod stray_writes;
 mod two_crashes;
 
