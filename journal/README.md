@@ -165,6 +165,7 @@ in the repository.
 | [outside-market](outside-market.md) | Holds, refunds, assets, statements and tokens share one recorded load, so every older rule covers them |
 | [recovery-prefix](recovery-prefix.md) | A recovery applies a prefix of each lost shard's events, and skips nothing |
 | [believing-the-store](believing-the-store.md) | A store is believed only after it has been read |
+| [shared-history](shared-history.md) | How the halves of a shard copy their shared history once |
 | [room](room.md) | Why moves are checked twice, and when a copy is deleted |
 | [oracle-and-withdrawn-cover](oracle-and-withdrawn-cover.md) | A seed on which the oracle was wrong about pending value that rests on a capped wallet |
 | [outside-runs](outside-runs.md) | Every run of the check from outside, and the cause of each that failed |
@@ -737,13 +738,13 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [551](bugs/bug-551-recover-under-a-newer-retention.md) | `recover` timed out if the retention was newer than the backup |
 | [552](bugs/bug-552-recovery-holds-everything-in-memory.md) | `recover` and `init --restore` held everything in memory |
 | [553](bugs/bug-553-moves-fill-healthy-machines.md) | Moves and repairs filled healthy machines' disks and memory |
-| [554](bugs/bug-554-shared-history-copied-per-half.md) | Each half copies the history that it shares (open) |
+| [554](bugs/bug-554-shared-history-copied-per-half.md) | Each half copies the history that it shares |
 | [555](bugs/bug-555-damaged-history-fills-the-disk.md) | One flipped bit filled a disk that was 75% full |
 | [556](bugs/bug-556-doubling-of-linked-or-mounted-folders.md) | A doubling stopped every server, or gave two halves one history |
 | [557](bugs/bug-557-doubling-of-many-shards-deposes-leaders.md) | `reshard` of 256 shards deposed leaders, and refused itself |
 | [558](bugs/bug-558-trust-disk-from-before-a-doubling.md) | `trust-disk` never serves from a disk from before a doubling (open) |
 | [559](bugs/bug-559-void-beside-a-group.md) | A void that raced a group was never answered |
-| [560](bugs/bug-560-fixed-times-fail-at-size.md) | Fixed times fail at size (open) |
+| [560](bugs/bug-560-fixed-times-fail-at-size.md) | Fixed times fail at size |
 | [561](bugs/bug-561-busy-wallet-waited-for-ever.md) | A busy wallet could not be swept or charged back |
 | [562](bugs/bug-562-gateway-keeps-a-stuck-connection.md) | A gateway kept a stuck connection |
 | [563](bugs/bug-563-bytes-read-twice-under-gvisor.md) | Servers read bytes twice under gVisor |
@@ -822,4 +823,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [643](bugs/bug-643-retry-from-another-payer.md) | The last run paid a row that another payer had retried |
 | [644](bugs/bug-644-typescript-dropped-kept.md) | TypeScript's events dropped `kept` |
 | [645](bugs/bug-645-own-key-of-another-rows-retry.md) | A row's own key could be that of another row's retry |
+| [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
 | [670](bugs/bug-670-dev-lost-its-ports.md) | `dev` hung where its ports were ephemeral ones |

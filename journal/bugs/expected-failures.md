@@ -42,7 +42,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause` |
 | [Reports about a store mislead](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 548](bug-548-reports-about-a-store-mislead.md) | `test_set_does_not_name_a_store_that_was_given_up`, `test_the_status_does_not_deny_the_store_while_no_shard_has_a_leader`, `test_a_wrong_clock_is_not_blamed_on_the_credentials` |
 | [History that a store has is not served](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 549](bug-549-earlier-store-is-not-read.md) | `test_history_is_served_after_its_store_has_moved_twice` |
-| [A backup has shared history twice](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 554](bug-554-shared-history-copied-per-half.md) | `test_a_backup_has_the_history_from_before_a_doubling_once` |
 | [`trust-disk` discards a disk from before a doubling](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 558](bug-558-trust-disk-from-before-a-doubling.md) | `test_trust_disk_serves_or_refuses_a_disk_from_before_a_doubling` |
 | [No alert at the memory budget](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 565](bug-565-no-alert-at-the-memory-budget.md) | `test_the_status_or_the_alert_tells_that_the_memory_budget_refuses_wallets` |
 | [Some advice is wrong](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 566](bug-566-wrong-advice.md) | `test_the_status_advises_replacing_a_machine_that_was_declared_lost` |
