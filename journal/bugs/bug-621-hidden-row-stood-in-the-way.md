@@ -1,4 +1,4 @@
-# Bug 621: a row from a hidden payer stood in the way (partly open)
+# Bug 621: a row from a hidden payer stood in the way
 
 **Found by** the developer who fixed bug 618 (a model), by reading the index.
 
@@ -6,8 +6,17 @@
 
 **Cause.** The hidden rows had the places for any payer, and the leader looked only under the payer of the new row besides.
 
-**Fix.** If it finds only hidden rows, the leader also looks under the token's first 64 wallets. Beyond those the bug is open. To stop the command there would let a token confirm a guess at another firm's salaries. A chain of places for every payer would make a file with thousands of like rows quadratic.
+**Fix.** If it finds only hidden rows, the leader also looks under the token's first 64 wallets. For a token with more, it reads a list of up to 16 payers that the row has been filed under, which is kept from version 20. If that list is full and at least half of it is hidden, the row counts as a repeat of the run `hidden`. That tells a token only that eight or more wallets pay one payee the same, which is no salary.
 
-**Tests.** `a_row_is_found_under_each_payer_that_its_run_has_had`. `a_row_is_found_under_any_of_a_tokens_many_wallets` is expected to fail.
+| Option | Why not |
+|---|---|
+| Stop at any hidden row | A token could confirm a guess at another firm's salaries. |
+| Stop every token with more than 64 wallets | Most firms' tokens have a range, so they would always give `--again`, and lose every other check. |
+| List every payer | A file with thousands of like rows would take quadratic time. |
+| File the payers in a tree | A retention forgets its root first. |
 
-**Cost.** Up to 64 more lookups for a row whose like is hidden, which are charged to the caller.
+**What is left.** Rows that were recorded before version 20 are not listed. A run that has itself had the row from more than eight payers can fill the list. When it is resumed, it then misses a later run's row from a further payer, if a third run from a hidden payer has come between.
+
+**Tests.** `a_row_is_found_under_each_payer_that_its_run_has_had` and `a_row_is_found_under_any_of_a_tokens_many_wallets`.
+
+**Cost.** Up to 96 more lookups for a row whose like is hidden, which are charged to the caller. From an owner's third like row on, one more event for each new payer, or with a retention for each row.

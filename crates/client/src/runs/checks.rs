@@ -17,6 +17,21 @@ use crate::Error;
 /// The wallets that the token may read, each with its balance unless it was never opened.
 pub type Wallets = HashMap<WalletId, Option<Balance>>;
 
+/// Which of its unpaid rows a round compares with those of other runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Compared {
+    /// A recorded row may have been compared by a token that reads less, or before its like was paid.
+    All,
+    /// This call has compared the others.
+    New,
+}
+
+impl Compared {
+    pub fn has(self, line: &Line) -> bool {
+        self == Self::All || line.is_new
+    }
+}
+
 impl Plan {
     /// What each payer's due rows come to.
     pub fn sums(&self) -> BTreeMap<WalletId, Amount> {
@@ -92,17 +107,19 @@ impl Plan {
         holds.values().find(differs).map(|it| Stop::DiffersFromUnrecorded(it.payer))
     }
 
-    /// Stops it if another run has had one of its new rows, in a way that `counts`.
+    /// Stops it if another run has had one of the `compared` rows, in a way that `counts`.
     pub async fn check_repeats(
         &mut self,
         recorded: &Recorded<'_>,
+        compared: Compared,
         counts: fn(&Repeat) -> bool,
     ) -> Result<Option<Stop>, Error> {
         let is_unsent = |it: &Line| matches!(it.state, RowState::Due | RowState::Unpayable(_));
-        let new = Vec::from_iter(self.lines.iter_mut().filter(|it| it.is_new && is_unsent(it)));
-        let rows = Vec::from_iter(new.iter().map(|it| it.row.clone()));
+        let lines = self.lines.iter_mut().filter(|it| compared.has(it) && is_unsent(it));
+        let lines = Vec::from_iter(lines);
+        let rows = Vec::from_iter(lines.iter().map(|it| it.row.clone()));
         let mut stop = None;
-        for (line, other) in new.into_iter().zip(recorded.find_repeats(&rows).await?) {
+        for (line, other) in lines.into_iter().zip(recorded.find_repeats(&rows).await?) {
             if let Some(other) = other.filter(counts) {
                 (line.state, stop) = (RowState::Repeats(other.run), Some(Stop::Repeats));
             }

@@ -11,12 +11,13 @@ use tollgate_wire::{Refusal, Request, clock};
 
 use super::{
     Amend, Report, RowReport, RowState, Run, Stop,
+    checks::Compared,
     earlier::KeyedRows,
     holds::{Holds, Secured, await_rest},
     origin::{new_label, settled_label},
     plan::{Line, Paid, Plan, Surveyor},
     records::Recorded,
-    requests::{ROWS_AT_ONCE, Requests},
+    requests::{ROWS_AT_ONCE, Requests, is_barred},
 };
 use crate::{Effect, Error};
 
@@ -37,6 +38,7 @@ pub struct Driver<'a> {
     plan: Plan,
     paid: Paid,
     has_sent: bool,
+    compared: Compared,
 }
 
 /// How a round has ended.
@@ -58,6 +60,7 @@ impl<'a> Driver<'a> {
             plan: Plan::default(),
             paid: Paid::new(),
             has_sent: false,
+            compared: Compared::All,
         };
         run.rows.iter().for_each(|row| _ = driver.holds_of(row.from));
         for (payer, rows) in KeyedRows::by_payer(&run.rows) {
@@ -84,6 +87,11 @@ impl<'a> Driver<'a> {
         let result = self.rounds().await;
         if !self.has_sent && result != Ok(None) {
             self.release(Holds::is_fresh).await;
+        }
+        if let Ok(Some(stop)) = &result {
+            self.file_paid_rows(stop)
+                .await
+                .or_else(|it| if is_barred(&it) { Ok(()) } else { Err(it) })?;
         }
         let stop = match result {
             Ok(stop) => stop,
@@ -144,6 +152,7 @@ impl<'a> Driver<'a> {
         if let Some(stop) = self.check().await? {
             return Ok(Round::Stopped(stop));
         }
+        self.compared = Compared::New;
         let wallets = self.plan.read_wallets(self.requests).await?;
         // A hold can wait for money that is on its way, so only a dry run goes by the balance.
         let lasts = |stop: &Stop| {
@@ -200,7 +209,7 @@ impl<'a> Driver<'a> {
 
     async fn check_namesakes(&mut self) -> Result<Option<Stop>, Error> {
         let run = (self.run, self.recorded.revision);
-        self.plan.check_namesakes(self.requests, run, &self.holds).await
+        self.plan.check_namesakes(self.requests, run, (&self.holds, self.compared)).await
     }
 
     async fn survey_holds(&mut self) -> Result<(), Error> {
@@ -237,7 +246,9 @@ impl<'a> Driver<'a> {
             Ok(Some(stop))
         } else if let Some(stop) = self.check_namesakes().await? {
             Ok(Some(stop))
-        } else if let Some(stop) = self.plan.check_repeats(&self.recorded, |_| true).await? {
+        } else if let Some(stop) =
+            self.plan.check_repeats(&self.recorded, self.compared, |_| true).await?
+        {
             Ok(Some(stop))
         } else if revision == 0 {
             self.plan.check_former_payers(self.requests, self.run, &self.recorded).await
@@ -301,6 +312,37 @@ impl<'a> Driver<'a> {
         Ok((!is_recorded).then_some(Round::Overtaken))
     }
 
+    /// Lets other runs find the rows that a program has paid under their own keys, although this call records no
+    /// revision. It does not if the call may have stopped for a wrong name or owner.
+    async fn file_paid_rows(&self, stop: &Stop) -> Result<(), Error> {
+        let is_named_rightly = match stop {
+            Stop::Unfunded { .. }
+            | Stop::Unpayable
+            | Stop::Differs
+            | Stop::PaidRowDiffers
+            | Stop::Repeats
+            | Stop::StaleAmendment
+            | Stop::Orphans
+            | Stop::Barred
+            | Stop::Contended => true,
+            Stop::KeysTaken
+            | Stop::NothingToAmend
+            | Stop::Namesake(..)
+            | Stop::DiffersFromUnrecorded(_)
+            | Stop::Failed(_) => false,
+        };
+        if self.run.dry_run || self.has_sent || !self.run.has_own_keys() || !is_named_rightly {
+            return Ok(());
+        }
+        let paid = self.plan.lines.iter().filter(|it| it.is_new && it.is_paid_by_program());
+        let rows = Vec::from_iter(paid.map(|it| it.row.clone()));
+        if !rows.is_empty() {
+            self.recorded.file(&rows).await?;
+            self.sign_for_paid_rows().await?;
+        }
+        Ok(())
+    }
+
     /// Lets namesakes find the run in each payer whose rows are paid, although no hold of the run has paid from there.
     async fn sign_for_paid_rows(&self) -> Result<(), Error> {
         let (requests, id) = (self.requests, &self.run.id);
@@ -320,7 +362,7 @@ impl<'a> Driver<'a> {
         if self.run.again {
             return Ok(None);
         }
-        match self.plan.check_repeats(&self.recorded, |it| it.was_first).await? {
+        match self.plan.check_repeats(&self.recorded, Compared::New, |it| it.was_first).await? {
             None => self.check_namesakes().await,
             stop => Ok(stop),
         }

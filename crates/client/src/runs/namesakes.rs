@@ -9,7 +9,9 @@ use tollgate_ledger::{Key, RunId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{
-    RowState, Run, Stop, claims,
+    RowState, Run, Stop,
+    checks::Compared,
+    claims,
     holds::Holds,
     keys,
     plan::{Line, Plan},
@@ -24,14 +26,16 @@ impl Plan {
         &mut self,
         requests: Requests<'_>,
         (run, revision): (&Run, u32),
-        holds: &BTreeMap<WalletId, Holds>,
+        (holds, compared): (&BTreeMap<WalletId, Holds>, Compared),
     ) -> Result<Option<Stop>, Error> {
         // Once a run has paid from a wallet, its namesakes there compare their rows with those that it has recorded.
-        let is_open = |it: &Line| it.is_due() && (it.is_new || !holds[&it.payer()].has_paid());
+        let is_unseen = |it: &Line| it.is_due() && (it.is_new || !holds[&it.payer()].has_paid());
+        let is_open = |it: &Line| is_unseen(it) || it.is_due() && compared.has(it);
         let open = &Vec::from_iter((0..self.lines.len()).filter(|&it| is_open(&self.lines[it])));
         if open.is_empty() {
             return Ok(None);
         }
+        let has_unseen = self.lines.iter().any(is_unseen);
         // The `holds` also have the payers that an amendment drops.
         let payers = run.rows.iter().map(|it| it.from).chain(holds.keys().copied());
         let payers = BTreeSet::from_iter(payers);
@@ -47,7 +51,7 @@ impl Plan {
         let (this, mut seen) = (&*self, HashSet::new());
         let compare = |(payer, other): (WalletId, RunId)| async move {
             let repeats = this.repeats_in(requests, &other, open).await?;
-            Ok((Stop::Namesake(payer, other), repeats))
+            Ok((Stop::Namesake(payer, other), repeats.or((!has_unseen).then(Vec::new))))
         };
         let others = namesakes.iter().filter(|(_, it)| seen.insert(it.owner)).cloned();
         let at_once = ROWS_AT_ONCE.div_ceil(open.len());
@@ -73,7 +77,8 @@ impl Plan {
             }
             return Ok(Some(stop));
         }
-        let is_settled = revision > 0 && self.lines.iter().any(|it| it.state.is_debited());
+        let is_settled =
+            !has_unseen || revision > 0 && self.lines.iter().any(|it| it.state.is_debited());
         let ownerless = namesakes.into_iter().find(|(_, it)| it.owner.and(run.id.owner).is_none());
         Ok(ownerless.filter(|_| !is_settled).map(|(payer, other)| Stop::Namesake(payer, other)))
     }

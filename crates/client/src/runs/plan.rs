@@ -29,6 +29,8 @@ pub struct Line {
     pub failure: Option<Box<RowReport>>,
     /// What the attempts that were looked up have taken from holds.
     pub captured: u128,
+    /// Whether some run has made the payment under its present ID.
+    has_origin: bool,
     /// What tells whose row the payment under its present ID is.
     clue: Option<Clue>,
 }
@@ -64,7 +66,7 @@ pub fn gist(payment: &Transfer) -> Gist {
 impl Line {
     fn new(row: RunRow, is_new: bool) -> Self {
         let state = RowState::Due;
-        Self { row, state, is_new, failure: None, captured: 0, clue: None }
+        Self { row, state, is_new, failure: None, captured: 0, has_origin: false, clue: None }
     }
 
     pub fn payer(&self) -> WalletId {
@@ -79,6 +81,10 @@ impl Line {
     pub fn is_cancelled(&self) -> bool {
         let cancelled = RowState::Earlier(Status::Rejected(Reason::Cancelled));
         self.is_due() && self.failure.as_ref().is_some_and(|it| it.state == cancelled)
+    }
+
+    pub fn is_paid_by_program(&self) -> bool {
+        self.state.is_debited() && !self.has_origin
     }
 
     pub fn report(&self) -> RowReport {
@@ -193,6 +199,7 @@ impl Surveyor<'_> {
                     Some(Clue::Hold(id)) => by_hold[&id].clone(),
                     None => Origin::Nobody,
                 };
+                line.has_origin = matches!(origin, Origin::Run(_) | Origin::Shared(_));
                 let Some(state) = line.disowned(origin, id) else { return false };
                 let passes = passes_taken && matches!(state, RowState::Taken(_));
                 (line.state, line.captured) = (state, 0);

@@ -10,11 +10,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use tollgate_ledger::{
     RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, Tier, Transfer, TransferId,
-    VERSION_19, VERSION_20, WalletId,
+    VERSION_19, VERSION_20, WalletId, with_encoding,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest, clock};
 
 use super::{
+    keys,
     plan::gist,
     requests::{Requests, invalid, refused, unless_hidden, without_effect},
     turns::Turns,
@@ -250,12 +251,21 @@ impl<'a> Recorded<'a> {
 
     /// The draft's number is random, because payees see the numbers of their rows, which are derived from it.
     pub async fn store(&self, rows: Vec<RunRow>) -> Result<Draft, Error> {
-        let draft = rand::random();
+        let number = rand::random();
+        self.write_pages(number, &rows).await.map(|()| Draft { number, rows })
+    }
+
+    /// Puts rows into the index of like rows, in a draft that no revision will name. To repeat that adds nothing.
+    pub async fn file(&self, rows: &[RunRow]) -> Result<(), Error> {
+        let hash = with_encoding(&rows, blake3::hash);
+        self.write_pages(u64::from_le_bytes(keys::start_of(hash.into())), rows).await
+    }
+
+    async fn write_pages(&self, draft: u64, rows: &[RunRow]) -> Result<(), Error> {
         let write = |(number, rows): (usize, Vec<RunRow>)| {
             self.ask(RunAction::Write(RunRecord::Page { draft, number: number as u32, rows }))
         };
-        self.requests.each(("recording", PAGES_AT_ONCE), pages(&rows), write).await?;
-        Ok(Draft { number: draft, rows })
+        self.requests.each(("recording", PAGES_AT_ONCE), pages(rows), write).await.map(drop)
     }
 
     /// Makes a draft the next revision. Gives false if another has come first.

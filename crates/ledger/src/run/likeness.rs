@@ -4,16 +4,21 @@
 //! another has had it. Two more are for each payer, for a token that may not read the first two. A run takes at most
 //! one place for any payer, and is filed under each further payer that it has the row from.
 //!
+//! A token with many wallets cannot look under each. So from version 20, the payers that a row is filed under are
+//! *listed* too. The list is short, or a file with thousands of like rows would take quadratic time.
+//!
 //! With a retention the index takes only dated IDs, and drops them by their dates. But a reader cannot know
 //! the date of another run. So rows are filed under [`LASTING`] IDs, which stay for as long as their events do.
 //! Those are forgotten oldest first, so a row that finds the first places taken must still outlast them. It takes
 //! over the older of two more places for any payer, and the older of its payer's. The index finds an event by only
-//! one ID, so such a row has two events.
+//! one ID, so a row has an event for each of its places.
 
 use foldhash::HashMap;
 
 use super::{Repeat, RunEntry, RunId, read_facts};
-use crate::{Archive, Books, Key, Mark, Transfer, TransferId, VERSION_20, WalletId, WalletRange};
+use crate::{
+    Amount, Archive, Books, Key, Mark, Transfer, TransferId, VERSION_20, WalletId, WalletRange,
+};
 
 /// The date in the ID that a row is filed under, if that is a UUIDv7.
 type Filing = Option<u64>;
@@ -29,6 +34,10 @@ const STEP_MS_MIN: u64 = 1 << 10;
 
 /// Under how many of a token's wallets a row is looked for, if its like from a hidden payer may stand in the way.
 const PAYERS_TRIED: usize = 64;
+/// How many payers the list of a row has.
+const PAYERS_LISTED: usize = 16;
+/// Stands for a run whose name a token may not learn.
+const HIDDEN_RUN: &str = "hidden";
 
 /// A row in the index.
 struct Filed {
@@ -53,18 +62,28 @@ impl RunId {
         payer: Option<WalletId>,
         filing: Filing,
     ) -> impl Iterator<Item = TransferId> {
-        let like = (payment.payee(), payment.amount, payment.reference().map(|it| it.as_str()));
+        let like = like(payment);
         let count = if filing == LASTING && payer.is_none() { TAGS.len() } else { 2 };
         TAGS.into_iter().take(count).map(move |tag| match payer {
             Some(payer) => self.hashed(filing, &(tag, like, payer)),
             None => self.hashed(filing, &(tag, like)),
         })
     }
+
+    /// The places in the list of the payers of a payment like this.
+    fn list(&self, payment: &Transfer, filing: Filing) -> impl Iterator<Item = TransferId> {
+        (0..PAYERS_LISTED).map(move |nth| self.hashed(filing, &("list", like(payment), nth)))
+    }
+}
+
+fn like(payment: &Transfer) -> (Option<WalletId>, Amount, Option<&str>) {
+    (payment.payee(), payment.amount, payment.reference().map(|it| it.as_str()))
 }
 
 impl Books {
     /// Another of the owner's runs that has had a row with this payee, amount and reference, from one of the
-    /// `readable` payers if those are limited. To name any other would confirm a guess at its rows.
+    /// `readable` payers if those are limited. To name any other would confirm a guess at its rows. But if so many
+    /// hidden payers have had the row that a readable one may be missing from its list, that is given as a repeat.
     ///
     /// It adds the further payers that it has looked under to `payers_tried`.
     pub fn other_run_with(
@@ -90,17 +109,30 @@ impl Books {
                 return None;
             }
             rows.extend(read(Some(payer)));
+            let mut is_crowded = false;
             let mut others = rows.iter().filter(|it| is_other(it)).peekable();
             if others.peek().is_some() && !others.any(is_readable) {
                 let ranges = readable.into_iter().flatten();
                 let wallets = ranges.flat_map(|it| it.first.get()..=it.last.get());
-                for wallet in wallets.filter_map(WalletId::new).take(PAYERS_TRIED) {
-                    *payers_tried += 1;
-                    rows.extend(read(Some(wallet)));
+                let mut wallets = wallets.filter_map(WalletId::new);
+                let mut payers = Vec::from_iter(wallets.by_ref().take(PAYERS_TRIED));
+                if wallets.next().is_some() {
+                    let list =
+                        run.list(payment, filing).filter_map(|id| self.row_at(run, &id, archive));
+                    let (seen, hidden): (Vec<_>, Vec<_>) = list.partition(is_readable);
+                    is_crowded =
+                        seen.len() + hidden.len() == PAYERS_LISTED && hidden.len() >= seen.len();
+                    payers.extend(seen.iter().map(|it| it.payer));
+                    *payers_tried += PAYERS_LISTED;
                 }
+                *payers_tried += payers.len();
+                rows.extend(payers.into_iter().flat_map(|it| read(Some(it))));
             }
             let others = rows.iter().filter(|it| is_other(it) && is_readable(it));
-            let first = others.min_by_key(|it| it.event)?;
+            let Some(first) = others.min_by_key(|it| it.event) else {
+                let run = HIDDEN_RUN.parse().expect("it is a key");
+                return is_crowded.then_some(Repeat { was_first: true, run });
+            };
             // The other run need not have seen a row that this one has had from a third payer.
             let mut own =
                 rows.iter().filter(|it| !is_other(it) && [payer, first.payer].contains(&it.payer));
@@ -137,16 +169,41 @@ impl Books {
                     places.clear();
                     break;
                 } else if is_free && filing != LASTING {
-                    claimed.insert(id.clone(), run.name.clone());
-                    return vec![id];
+                    let listed = only.and_then(|_| self.list_payer(run, payment, archive, claimed));
+                    return claim(run, [id].into_iter().chain(listed), claimed);
                 }
                 places.push(Place { id, is_free, event: row.map(|it| it.event) });
             }
         }
         let chosen = (filing == LASTING).then(|| lasting_places(&of_any, &of_payer));
-        let ids = Vec::from_iter(chosen.into_iter().flatten().map(|it| it.id.clone()));
-        claimed.extend(ids.iter().map(|id| (id.clone(), run.name.clone())));
-        ids
+        let mut ids = Vec::from_iter(chosen.into_iter().flatten().map(|it| it.id.clone()));
+        if of_payer.iter().any(|it| ids.contains(&it.id)) {
+            ids.extend(self.list_payer(run, payment, archive, claimed));
+        }
+        claim(run, ids.into_iter(), claimed)
+    }
+
+    /// The place in its list for the payer of a row that is filed under that payer, if it needs one and gets one.
+    ///
+    /// A lasting row takes over its payer's place, or else the oldest of a full list. So the list stays full for as long
+    /// as any row that it lacks is kept.
+    fn list_payer(
+        &self,
+        run: &RunId,
+        payment: &Transfer,
+        archive: &dyn Archive,
+        claimed: &HashMap<TransferId, Key>,
+    ) -> Option<TransferId> {
+        let filing = self.filing().filter(|_| self.version() >= VERSION_20)?;
+        let mut taken = Vec::new();
+        for id in run.list(payment, filing).filter(|it| !claimed.contains_key(it)) {
+            let Some(row) = self.row_at(run, &id, archive) else { return Some(id) };
+            if row.payer == payment.id.wallet {
+                return (filing == LASTING).then_some(id);
+            }
+            taken.push((row.event, id));
+        }
+        taken.into_iter().min().filter(|_| filing == LASTING).map(|(_, id)| id)
     }
 
     /// How a new row is filed, if it can be.
@@ -188,6 +245,14 @@ impl Books {
         let at_ms = Some(self.horizon().at_ms()).filter(|&it| it > 0)?;
         Some(1 << (self.clock_ms().saturating_sub(at_ms) / 2).max(STEP_MS_MIN).ilog2())
     }
+}
+
+fn claim(
+    run: &RunId,
+    ids: impl Iterator<Item = TransferId>,
+    claimed: &mut HashMap<TransferId, Key>,
+) -> Vec<TransferId> {
+    ids.inspect(|id| _ = claimed.insert(id.clone(), run.name.clone())).collect()
 }
 
 /// One of the places for a row.
