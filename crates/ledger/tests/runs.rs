@@ -245,14 +245,28 @@ fn a_row_from_a_hidden_payer_does_not_put_its_run_ahead_of_a_rival() {
     }
 }
 
-/// The part of bug 621 that is open.
+/// Bug 621. Up to 16 payers are listed, and a list that hidden ones have filled counts as a repeat.
 #[test]
-#[should_panic(expected = "the hidden row stands in the way")]
 fn a_row_is_found_under_any_of_a_tokens_many_wallets() {
-    let mut shard = Shard::at(VERSION_20);
-    shard.write_from(&run(None, "jan"), &[1_000, 100]);
-    let found = shard.repeats_from(&run(None, "feb"), 1, (1, 100));
-    assert!(found.is_some(), "the hidden row stands in the way");
+    for (hidden, is_forgetful) in
+        [1, 2, 10, 16, 17, 100].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut shard, jan, feb) = (Shard::at(VERSION_20), dated(NOW), dated(NOW + 1));
+        if is_forgetful {
+            shard.apply(Op::Forget(NOW - HOUR), NOW);
+        }
+        let write = |shard: &mut Shard, payers: &[u64]| {
+            payers.chunks(64).for_each(|it| shard.write_from(&jan, it));
+        };
+        write(&mut shard, &Vec::from_iter(1_000..1_000 + hidden));
+        let found =
+            |shard: &Shard| shard.repeats_from(&feb, 1, (1, 100)).map(|it| it.run.to_string());
+        assert_eq!(found(&shard), (hidden > 16).then(|| "hidden".into()), "{hidden}");
+        assert_eq!(shard.repeats_from(&feb, 1, (1, 64)), None);
+        write(&mut shard, &[100, 2_000, 2_001]);
+        let found = found(&shard).expect("the hidden rows stand in the way");
+        assert!(found == jan.name.to_string() || hidden > 13, "{hidden}");
+    }
 }
 
 /// The part of bug 527 that has no fix, since a replica of version 19 would drop a lasting ID.

@@ -192,9 +192,8 @@ async fn a_tied_token_notices_a_row_under_each_payer_that_its_run_has_had() {
     assert_eq!(finals(&bureau.0, 1).await, [60]);
 }
 
-/// Bug 623, which is open.
+/// Bug 623.
 #[tokio::test]
-#[should_panic(expected = "it is not compared again")]
 async fn a_row_that_a_tied_token_has_recorded_is_compared_again_for_a_wider_one() {
     let bureau = Bureau::new().await;
     let (row, tied) = ("90,900001,30\n", bureau.tied("1,90").await);
@@ -204,8 +203,27 @@ async fn a_row_that_a_tied_token_has_recorded_is_compared_again_for_a_wider_one(
     let (rows, flags) = (format!("90,900002,5\n{row}"), format!("{flags} --amend"));
     let unfunded = format!("{rows}90,900003,5000\n");
     bureau.pay_rows(&unfunded, &format!("{flags} {tied}")).await.says(3, "insufficient_funds");
-    bureau.pay_rows(&rows, &flags).await;
-    assert_eq!(finals(&bureau.0, 1).await, [30], "it is not compared again");
+    bureau.pay_rows(&rows, &flags).await.says(3, "row 2  repeat");
+    assert_eq!(finals(&bureau.0, 1).await, [30]);
+    bureau.pay_rows(&rows, &format!("{flags} --again")).await.says(0, "paid now: 1");
+}
+
+/// Bug 623. The row was recorded first, and a token that could not see it has paid its like.
+#[tokio::test]
+async fn a_recorded_row_is_compared_with_later_runs_and_namesakes_too() {
+    for (later, said) in [("Jan --owner 1", "run Jan has"), ("jan --owner 2", "jan of wallet 2")] {
+        let bureau = Bureau::new().await;
+        let (paid, flags) = ("90,900002,5\n91,900002,6\n", "--key jan --owner 1 --amend");
+        bureau.pay_rows(paid, "--key jan --owner 1").await.says(0, "paid now: 2");
+        let rows = format!("{paid}91,900001,999\n");
+        bureau.pay_rows(&rows, flags).await.says(3, "insufficient_funds");
+        bureau.0.run("issue --to 90 --amount 10 --key more").await.says(0, "");
+        let later = format!("--key {later} {}", bureau.tied("1-2,90").await);
+        bureau.pay_rows("90,900001,999\n", &later).await.says(0, "paid now: 1");
+        bureau.0.run("issue --to 91 --amount 10 --key more").await.says(0, "");
+        bureau.pay_rows(&rows, flags).await.says(3, "row 3  repeat").says(3, said);
+        assert_eq!(finals(&bureau.0, 1).await, [999]);
+    }
 }
 
 #[tokio::test]
@@ -266,16 +284,20 @@ async fn a_namesake_in_a_payer_that_an_amendment_drops_is_still_asked() {
     assert_eq!(finals(&bureau.0, 2).await, [30, 5]);
 }
 
-/// Bug 639, which is open.
+/// Bug 639.
 #[tokio::test]
-#[should_panic(expected = "it is paid again")]
 async fn a_run_that_lacked_funds_is_a_namesake_for_the_rows_that_a_program_has_paid() {
     let bureau = Bureau::new().await;
     bureau.0.run("transfer --from 90 --to 900001 --amount 30 --key z1").await.says(0, "");
-    let ran = bureau.pay("to,amount,key\n900001,30,z1\n900002,5000,z2\n", "--owner 1").await;
-    assert_ne!(ran.code, Some(0));
-    bureau.pay("to,amount\n900001,30\n", "--owner 2").await;
-    assert_eq!(finals(&bureau.0, 1).await, [30], "it is paid again");
+    let text = "to,amount,key\n900001,30,z1\n900002,5000,z2\n";
+    bureau.pay(text, "--owner 1").await.says(3, "insufficient_funds");
+    for flags in ["jan --owner 2", "Jan --owner 1"] {
+        let ran = bureau.pay_rows("90,900001,30\n", &format!("--key {flags}")).await;
+        ran.says(3, "row 1  repeat");
+    }
+    bureau.0.run("issue --to 90 --amount 5000 --key more").await.says(0, "");
+    bureau.pay(text, "--owner 1").await.says(0, "paid now: 1 row");
+    assert_eq!(finals(&bureau.0, 2).await, [30, 5_000]);
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tollgate_client::{
     Client, new_key,
-    runs::{Amend, Payment, Report, RowState, Run, Stop},
+    runs::{Amend, Payment, Report, RowState, Run},
 };
 use tollgate_ledger::{Amount, Key, RunId, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{BoundsChange, Refusal, Token};
@@ -64,12 +64,6 @@ struct Bureau {
     retriable: HashSet<TransferId>,
     /// Each of those that a later attempt has made up for, with that one.
     made_up: Vec<[TransferId; 2]>,
-    /// The payee and amount of each row that a run has been given with `again`, or had before another rightly paid it.
-    leaves: HashSet<(RunId, Option<WalletId>, Amount)>,
-    /// The other runs' payments that the clerk could not read when it recorded their like in a run.
-    unseen: HashSet<(RunId, TransferId)>,
-    /// The rows that each run has recorded.
-    recorded: Vec<Paid>,
     story: Vec<String>,
 }
 
@@ -112,11 +106,8 @@ impl Bureau {
             bounced: HashMap::new(),
             retriable: HashSet::new(),
             made_up: Vec::new(),
-            recorded: Vec::new(),
             files: HashMap::new(),
             paid: HashMap::new(),
-            leaves: HashSet::new(),
-            unseen: HashSet::new(),
             story: vec![format!("seed {seed}")],
         }
     }
@@ -214,8 +205,6 @@ impl Bureau {
         let amend = *amendments.choose(&mut self.random).unwrap();
         let amend = self.random.random_bool(if is_known { 0.7 } else { 0.1 }).then_some(amend);
         let again = self.random.random_bool(0.25);
-        let left = rows.iter().filter(|_| again);
-        self.leaves.extend(left.map(|it| (id.clone(), Some(it.to), it.amount)));
         Run { amend, again, ..Run::new(id, rows) }
     }
 
@@ -243,7 +232,7 @@ impl Bureau {
         let earlier = HashSet::<_>::from_iter(self.paid.keys().cloned());
         for (run, report) in runs.iter().zip(&reports) {
             self.tell(run, report, count);
-            self.note_unpaid(&run.id, report, by_clerk);
+            self.note_bounces(&run.id, report);
             for row in report.rows.iter().filter(|it| it.state == RowState::Sent(Status::Completed))
             {
                 let paid = Paid { run: run.id.clone(), row: row.payment.clone() };
@@ -265,34 +254,14 @@ impl Bureau {
                 self.check_payment(run, &row.payment, &runs, is_rival);
             }
         }
-        for (run, report) in runs.iter().zip(&reports) {
-            let is_unseen = |it: &Paid| {
-                run.again || has_expired(&it.run) || by_clerk && it.row.id.wallet == self.payers[2]
-            };
-            for other in self.recorded.iter().filter(|it| it.run != run.id && is_unseen(it)) {
-                if report.rows.iter().any(|it| is_alike(&it.payment, &other.row)) {
-                    self.leaves.insert((other.run.clone(), other.row.payee(), other.row.amount));
-                }
-            }
-        }
         self.check_balances(&dev.client).await;
     }
 
-    fn note_unpaid(&mut self, run: &RunId, report: &Report, by_clerk: bool) {
-        let is_recorded = report.revision > 0
-            && matches!(report.stop, None | Some(Stop::Unfunded { .. } | Stop::Unpayable));
-        for row in report.rows.iter().filter(|it| is_recorded && !it.state.is_paid()) {
-            let unpaid = || Paid { run: run.clone(), row: row.payment.clone() };
-            // Bug 623, which is open: a row that the clerk has recorded is not compared again.
-            let is_hidden = |it: &&Paid| by_clerk && it.row.id.wallet == self.payers[2];
-            let hidden = self.paid.values().filter(is_hidden);
-            let likes = hidden.filter(|it| it.run != *run && is_alike(&it.row, &row.payment));
-            self.unseen.extend(likes.map(|it| (run.clone(), it.row.id.clone())));
-            self.recorded.push(unpaid());
-            if matches!(row.state, RowState::Sent(_)) {
-                self.bounced.insert(row.payment.id.clone(), unpaid());
-                self.retriable.insert(row.payment.id.clone());
-            }
+    fn note_bounces(&mut self, run: &RunId, report: &Report) {
+        let sent = report.rows.iter().filter(|it| matches!(it.state, RowState::Sent(_)));
+        for row in sent.filter(|it| !it.state.is_paid()).map(|it| &it.payment) {
+            self.bounced.insert(row.id.clone(), Paid { run: run.clone(), row: row.clone() });
+            self.retriable.insert(row.id.clone());
         }
     }
 
@@ -346,11 +315,8 @@ impl Bureau {
             it.run.owner == run.id.owner
                 || it.run.name == run.id.name && it.row.id.wallet == row.id.wallet
         };
-        let is_seen = |it: &&Paid| !self.unseen.contains(&(run.id.clone(), it.row.id.clone()));
-        let is_repeat = others.into_iter().filter(may_be_same).filter(is_seen).any(is_rival);
-        // A row that was recorded with `again` may be finished without it.
-        let has_leave = self.leaves.contains(&(run.id.clone(), row.payee(), row.amount));
-        self.require(has_leave || !is_repeat, "a row is paid again under another name or owner");
+        let is_repeat = others.into_iter().filter(may_be_same).any(is_rival);
+        self.require(run.again || !is_repeat, "a row is paid again under another name or owner");
     }
 
     async fn check_balances(&self, client: &Client) {
