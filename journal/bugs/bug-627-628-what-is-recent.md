@@ -9,7 +9,7 @@
 
 **Cause.** The last run treated a store's last 2.5 s either as old, and lent to them, or as recent, and dropped every debit without an end. It chose by whether a follower had shipped after its leader was gone. That takes only a second, and a follower with nothing to add ships nothing. No rule for each shard can do better, because a log ends in the same way whether its shard stops or its disks are lost.
 
-**Fix.** The last run no longer chooses. In those seconds it applies all that has its money, guesses and names the missing ends, and lends nothing. That includes payments which only their payees have recorded, since they fund others. What is short is tried again until nothing more fits. A follower's late shipment now only makes an ordinary run exit with 3, if it has left something out.
+**Fix.** The last run no longer chooses. In those seconds it applies all that has its money, guesses and names the missing ends, and lends nothing. That includes payments which only their payees have recorded, since they fund others. What is short is tried again until nothing more fits, as are [holds](bug-640-recent-hold-left-out.md) and [refunds](bug-641-recent-refund-left-out.md) since. A follower's late shipment now only makes an ordinary run exit with 3, if it has left something out.
 
 **Cost.** The last run names more guesses.
 
@@ -17,6 +17,5 @@
 
 - If no follower had anything to ship, an ordinary run names such a debit and exits with 0. Its advice names `--past-gaps`.
 - An outcome of those seconds whose money came from a lost commit is left out and named, however old it is.
-- A refund of those seconds gets no second try, because later tallies rest on its place. Nor did a hold, until [bug 640](bug-640-recent-hold-left-out.md). Such a refund is also left out if only its payee has recorded it.
 
 **Test.** `the_last_run_applies_each_recent_payment_that_has_its_money_and_lends_to_none`, on seeded histories. It fails with either of the two old rules.

@@ -6,10 +6,10 @@
 
 **Cause.** A forced debit counts as funded whatever its payer has, and so is no loan of the recovery's.
 
-**Fix.** The last run reads the balance of each wallet that a forced payment has debited, if that payment is recent, its debit is lost, or the input has a gap. It names those that are beyond their overdraft as `in debt`, and exits with 3. It cannot tell an intended debt from one whose funding is lost, so it names both.
+**Fix.** A recent forced payment is first sent after `Recovered::Unforced`, with which the leader takes it only if it has its money. When nothing more fits, it is forced if the lost cluster had that debt too. That is sure if its debit is recorded, its lane has no gap, and no payment to its payer is left out or refused, since the lane then shows all that the wallet had. Otherwise it is left out and named.
 
-**Still open.** The payment is still applied, because a shard cannot be asked to apply a forced payment only if it has its money. The debt stays unnamed if the payment is older and recorded, and its funding was lost with the end of another shard's events, which leaves no gap. An ordinary run names no debts.
+An older forced payment always stands. The last run names its payer's debt if its debit is lost or the input has a gap, and it also names that of a recent one. Any run names such a debt if a payment to that wallet is left out or refused. It then exits with 3.
 
-**Test.** `the_last_run_names_the_debt_that_a_recent_forced_payment_leaves`. What is still open has no test.
+**Tests.** `a_recent_forced_payment_makes_only_a_debt_that_its_lane_proves` and `the_last_run_names_the_debt_that_a_recent_forced_payment_leaves`.
 
-**Cost.** One bulk read of those wallets' balances.
+**Cost.** A recent forced payment whose debit is lost is left out if it is short, although its debt may have been intended. Each recent one that is short takes a few more rounds of requests. The debts take one bulk read.

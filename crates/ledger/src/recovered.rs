@@ -48,6 +48,8 @@ pub enum Recovered {
     Debts(Option<WalletId>),
     /// The lost cluster's versions of a wallet. Its own are raised to those.
     Versions(WalletId, crate::WalletVersions),
+    /// A forced payment that follows it in the request fits only if it has its money. Only the leader keeps this.
+    Unforced,
 }
 
 /// How an outcome fits the books.
@@ -92,7 +94,8 @@ impl Recovered {
             | Self::Lending
             | Self::Unrecorded(..)
             | Self::Debts(_)
-            | Self::Versions(..) => Vec::new(),
+            | Self::Versions(..)
+            | Self::Unforced => Vec::new(),
         }
     }
 
@@ -114,6 +117,7 @@ impl Recovered {
                 | Self::Unrecorded(..)
                 | Self::Debts(_)
                 | Self::Versions(..)
+                | Self::Unforced
         );
         let parts = self.decisions().flat_map(|(parts, _)| parts);
         let least = if is_new { crate::VERSION_20 } else { crate::VERSION_19 };
@@ -170,6 +174,9 @@ impl Books {
         for (mut outcome, may_apply) in outcomes {
             if has_misfit && may_apply && !planted::bug("recovery-passes-a-misfit") {
                 break;
+            }
+            if outcome == Recovered::Unforced {
+                funding = Funding::Unforced;
             }
             books.count_on(&mut outcome, archive);
             let fit = match books.compare(&outcome, may_apply, archive) {
@@ -287,7 +294,7 @@ impl Books {
                 (self.lacked_versions(id, wanted) == Default::default()).then_some(Fit::Present)
             }
             Recovered::Lending => None,
-            Recovered::Unrecorded(..) => Some(Fit::Present),
+            Recovered::Unrecorded(..) | Recovered::Unforced => Some(Fit::Present),
             Recovered::Debts(after) => Some(Fit::Debts(self.debts_from_recovery(after))),
         }
     }

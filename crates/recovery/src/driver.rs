@@ -2,7 +2,7 @@
 
 mod lines;
 
-use std::{collections::BTreeSet, mem::take};
+use std::{collections::BTreeMap, mem::take};
 
 use anyhow::{Result, bail};
 use foldhash::HashSet;
@@ -79,7 +79,8 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
         loose: Loose::new(plan),
         late: Vec::new(),
         late_holds: HashSet::default(),
-        forced: BTreeSet::new(),
+        awaited: plan.refunded.clone(),
+        forced: BTreeMap::new(),
         report: Report::default(),
     };
     driver.open_wallets().await?;
@@ -96,8 +97,9 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
     driver.raise_versions().await?;
     driver.leave_out_the_rest(lanes).await?;
     if mode == Mode::PastGaps {
-        driver.list_debts().await?;
+        driver.list_loans().await?;
     }
+    driver.list_forced_debts().await?;
     Ok(driver.report)
 }
 
@@ -114,8 +116,11 @@ struct Driver<'a, S> {
     late: Vec<Item>,
     /// The holds that those capture, and that must stay active until then.
     late_holds: HashSet<TransferId>,
-    /// The payers of forced payments whose funding may be lost. Their shards take such a debt for an intended one.
-    forced: BTreeSet<WalletId>,
+    /// The payments that recent refunds name, until they have been applied.
+    awaited: HashSet<TransferId>,
+    /// The payers of forced payments, each with whether its funding may be lost without a trace. Their shards take any
+    /// such debt for an intended one.
+    forced: BTreeMap<WalletId, bool>,
     report: Report,
 }
 
@@ -145,18 +150,10 @@ impl<S: Shards> Driver<'_, S> {
             self.count(&item, if matches!(fit, Fit::Refused(_)) { Fit::Refused(why) } else { fit });
         }
 
-        // The tally of a recorded refund may count these, so they must not be taken off it again.
-        let is_first =
-            |it: &Item| it.is_refund() && !planted::bug("recovery-counts-a-refund-twice");
-        let (first, others): (Vec<_>, Vec<_>) =
-            self.take_old_loose().into_iter().partition(is_first);
-        let (first, torn): (Vec<_>, Vec<_>) =
-            first.into_iter().partition(|it| !it.is_lone_member());
-        for item in others.iter().chain(&torn) {
+        for item in self.take_old_loose() {
             self.late_holds.extend(item.captures().map(|(hold, _)| hold));
-            self.loose.add(item);
+            self.loose.add(&item);
         }
-        self.drive(&mut Line::of_items(self.plan, first), Rule::Lenient).await?;
         self.drive(lanes, Rule::Lenient).await?;
 
         let mut late = self.take_old_loose();
@@ -172,36 +169,44 @@ impl<S: Shards> Driver<'_, S> {
     async fn apply_recent(&mut self, lanes: &mut [Line<'_>]) -> Result<()> {
         self.drive(lanes, Rule::Skipping).await?;
         for mut item in take(&mut self.loose).into_items(self.plan) {
-            if item.is_refund() {
-                // The tally of a recorded refund may have counted it.
-                self.loose.add(&item);
-            } else {
-                self.guess_ends(&mut item);
-                self.late.push(item);
-            }
+            self.guess_ends(&mut item);
+            self.late.push(item);
         }
-        // Each may bring the money that another lacks.
+        // Each may bring the money that another lacks. A hold's captures and its end do not fit without it, so they follow it.
         loop {
             let mut late = take(&mut self.late);
             let tried = late.len();
             late.sort_by_key(|it| it.ended_holds().next().is_some());
             self.drive(&mut Line::of_items(self.plan, late), Rule::Skipping).await?;
             self.await_escrow().await?;
-            if self.late.is_empty() || self.late.len() == tried {
+            if self.late.is_empty() || self.late.len() == tried && !self.force_debts().await? {
                 take(&mut self.late).iter().for_each(|it| self.leave_out_recent(it));
                 return Ok(());
             }
         }
     }
 
-    /// Keeps a recent outcome that does not fit for another try, unless later tallies rest on its place.
-    /// A hold's captures and its end do not fit without it, so they follow it.
-    fn put_off(&mut self, item: Item) {
-        if item.is_refund() {
-            self.leave_out_recent(&item);
-        } else {
-            self.late.push(item);
+    /// Applies the forced payments that were as short in the lost cluster, and says whether any has fitted. Their lanes
+    /// show all that their payers have had, and none of that is missing.
+    async fn force_debts(&mut self) -> Result<bool> {
+        let is_whole = |payer| self.plan.extents.is_whole(self.plan.extents.lane_of(payer));
+        let is_recorded = |it: &mut Item| it.has_place() && it.forced_payers().any(is_whole);
+        let mut forced = Vec::from_iter(self.late.extract_if(.., is_recorded));
+        let (mut unpaid, mut checked) = (self.report.unpaid.clone(), 0);
+        // One that stays out may in turn be what another's payer lacks.
+        loop {
+            unpaid.extend(self.late[checked..].iter().flat_map(Item::paid_wallets));
+            checked = self.late.len();
+            let lacks = |it: &mut Item| it.forced_payers().any(|it| unpaid.contains(&it));
+            self.late.extend(forced.extract_if(.., lacks));
+            if self.late.len() == checked {
+                break;
+            }
         }
+        let tried = self.late.len() + forced.len();
+        self.drive(&mut Line::of_items(self.plan, forced), Rule::Forcing).await?;
+        self.await_escrow().await?;
+        Ok(self.late.len() < tried)
     }
 
     fn leave_out_recent(&mut self, item: &Item) {
@@ -341,7 +346,7 @@ impl<S: Shards> Driver<'_, S> {
         Ok(())
     }
 
-    async fn list_debts(&mut self) -> Result<()> {
+    async fn list_loans(&mut self) -> Result<()> {
         let mut after = vec![None; self.plan.input.shared.len()];
         loop {
             let requests = after.iter().map(|&it| vec![(Recovered::Debts(it), false)]).collect();
@@ -352,11 +357,17 @@ impl<S: Shards> Driver<'_, S> {
                 self.report.debts.extend(debts);
             }
             if self.report.debts.len() == listed {
-                break;
+                return Ok(());
             }
         }
+    }
+
+    async fn list_forced_debts(&mut self) -> Result<()> {
         self.report.debts.iter().for_each(|(wallet, _)| _ = self.forced.remove(wallet));
-        let forced = Vec::from_iter(take(&mut self.forced));
+        let is_doubtful =
+            |(wallet, is_lost): &(_, bool)| *is_lost || self.report.unpaid.contains(wallet);
+        let forced = take(&mut self.forced).into_iter().filter(is_doubtful);
+        let forced = Vec::from_iter(forced.map(|(wallet, _)| wallet));
         let debts = self.shards.debts(&forced).await?;
         self.report.debts.extend(forced.into_iter().zip(debts).filter(|(_, it)| !it.is_zero()));
         self.report.debts.sort_unstable();
@@ -366,18 +377,27 @@ impl<S: Shards> Driver<'_, S> {
     /// Counts an outcome that will not be tried again.
     fn count(&mut self, item: &Item, fit: Fit) {
         match fit {
-            Fit::Applied => self.report.recovered += item.count(),
+            Fit::Applied => {
+                self.report.recovered += item.count();
+                if !item.has_place() && item.parts().next().is_some() {
+                    self.report.undebited.push((item.name(), item.payees()));
+                }
+            }
             Fit::Present | Fit::Closed => self.report.present += item.count(),
             Fit::UnderWay => {
                 self.escrow.note_under_way(item, self.shards.now_ms());
                 self.report.present += item.count();
             }
             Fit::Short | Fit::Refused(_) | Fit::Debts(_) => {
+                self.report.unpaid.extend(item.paid_wallets());
                 return self.report.refused.push((item.name(), self.explain(item, fit)));
             }
         }
-        if !item.has_place() || self.is_recent(item) || !self.plan.gaps().is_empty() {
-            self.forced.extend(item.forced_payers());
+        let may_be_lost = self.mode == Mode::PastGaps
+            && (!item.has_place() || self.is_recent(item) || !self.plan.gaps().is_empty());
+        item.forced_payers().for_each(|it| *self.forced.entry(it).or_default() |= may_be_lost);
+        if !self.awaited.is_empty() {
+            item.parts().for_each(|(it, _)| _ = self.awaited.remove(&it.id));
         }
         self.shards.note_recovered(&item.outcome);
     }

@@ -53,6 +53,18 @@ impl Item {
         forced.map(|(it, _)| it.id.wallet)
     }
 
+    /// The wallets that it pays.
+    pub fn paid_wallets(&self) -> impl Iterator<Item = WalletId> {
+        let paid = self.parts().filter(|(_, it)| matches!(it, Step::Completed | Step::Debited(_)));
+        paid.filter_map(|(it, _)| it.payee())
+    }
+
+    /// The payments that it pays back.
+    pub fn refunded(&self) -> impl Iterator<Item = &TransferId> {
+        let refunds = self.parts().filter(|it| is_paid_refund(it));
+        refunds.filter_map(|(it, _)| Some(&it.refund_of()?.transfer))
+    }
+
     /// Whether no event tells the end of some part.
     pub fn is_endless(&self) -> bool {
         self.parts().any(|(_, step)| matches!(step, Step::Debited(_)))
@@ -60,13 +72,6 @@ impl Item {
 
     pub fn is_refund(&self) -> bool {
         self.parts().any(is_paid_refund)
-    }
-
-    /// Whether it is a member of a group that was accepted, without the others.
-    pub fn is_lone_member(&self) -> bool {
-        let is_member =
-            |(it, step): &(Transfer, Step)| it.membership().is_some() && is_accepted(step);
-        matches!(self.outcome, Recovered::Decided(..)) && self.parts().any(is_member)
     }
 
     /// The holds that it captures, each with whether it lets go of the rest.
@@ -103,6 +108,7 @@ impl Item {
             | Recovered::LastRun(_)
             | Recovered::Lending
             | Recovered::Unrecorded(..)
+            | Recovered::Unforced
             | Recovered::Debts(_) => unreachable!("no event stands for {:?}", self.outcome),
         }
     }

@@ -32,10 +32,12 @@ pub struct Plan<'a> {
     pub(crate) hash: u64,
     runs: BTreeMap<Place, RunFact>,
     retries: Retries,
-    /// The refunds whose tally no event has told, each with its payment.
+    /// The refunds whose tally no event has told, or that are recent and may lose their turn, each with its payment.
     uncounted: HashMap<TransferId, PartId>,
     /// The amounts of those payments, by ID and leg, as far as they are known.
     paid: BTreeMap<(TransferId, u8), Option<Amount>>,
+    /// Those of the payments that the input may bring back, as the backup may lack them.
+    pub(crate) refunded: HashSet<TransferId>,
 }
 
 impl<'a> Plan<'a> {
@@ -50,6 +52,7 @@ impl<'a> Plan<'a> {
             retries: Retries::default(),
             uncounted: HashMap::default(),
             paid: BTreeMap::new(),
+            refunded: HashSet::default(),
         };
         plan.read_lanes()?;
         for fact in &plan.input.wallets {
@@ -101,7 +104,9 @@ impl<'a> Plan<'a> {
                 (Some(payment), Step::Completed | Step::Debited(_)) => {
                     self.uncounted.insert(transfer.id, payment);
                 }
-                (Some(_), Step::Counted(_)) => _ = self.uncounted.remove(&transfer.id),
+                (Some(_), Step::Counted(_)) if at_ms <= self.input.recent_after_ms => {
+                    self.uncounted.remove(&transfer.id);
+                }
                 _ => {}
             },
             _ => {}
@@ -116,9 +121,11 @@ impl<'a> Plan<'a> {
         if self.paid.is_empty() {
             return Ok(());
         }
+        self.stories.refunded = self.paid.keys().cloned().collect();
         for lane in self.input.events.shards() {
             for record in self.input.events.after(lane, 0) {
-                if let Fact::Transfer { transfer, step, .. } = record?.fact
+                let Record { number, fact, .. } = record?;
+                if let Fact::Transfer { transfer, step, .. } = fact
                     && matches!(
                         step,
                         Step::Completed | Step::Debited(_) | Step::Credited | Step::Settled
@@ -127,9 +134,17 @@ impl<'a> Plan<'a> {
                         self.paid.get_mut(&(transfer.id.clone(), transfer.part_id().index()))
                 {
                     *paid = Some(transfer.amount);
+                    let is_debit = matches!(step, Step::Completed | Step::Debited(_));
+                    if is_debit && number > self.input.shared_through(lane) {
+                        self.refunded.insert(transfer.id);
+                    }
                 }
             }
         }
+        let undebited = self.stories.undebited().map(|it| it.part.part_id());
+        let refunded =
+            undebited.filter(|it| self.paid.contains_key(&(it.transfer.clone(), it.index())));
+        self.refunded.extend(refunded.map(|it| it.transfer));
         Ok(())
     }
 
@@ -185,7 +200,8 @@ impl<'a> Plan<'a> {
         runs
     }
 
-    /// Gives each refund that lacks a tally that of its payment's first. Its shard takes the earlier ones off.
+    /// Gives each refund of those payments the tally of a first one, and its shard takes the earlier ones off. So their
+    /// order does not matter, whereas a recorded tally may count a refund that is applied later, or never.
     pub(crate) fn add_tallies(&self, item: &mut Item) {
         if !item.is_refund() {
             return;
@@ -194,8 +210,10 @@ impl<'a> Plan<'a> {
             let (refund, _) = &parts[0];
             if let Some(payment) = refund.refund_of().filter(|_| is_paid_refund(&parts[0])) {
                 let paid = self.paid.get(&(payment.transfer.clone(), payment.index()));
-                let paid = paid.copied().flatten().unwrap_or(Amount::ZERO);
-                tally.get_or_insert(Tally::new(paid.beyond(refund.amount)));
+                let first = paid.copied().flatten().map(|it| Tally::new(it.beyond(refund.amount)));
+                let recorded = tally
+                    .filter(|_| first.is_none() || planted::bug("recovery-counts-a-refund-twice"));
+                *tally = recorded.or(first).or(Some(Tally::new(Amount::ZERO)));
             }
         }
     }

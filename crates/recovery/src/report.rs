@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use foldhash::HashSet;
 use tollgate_ledger::{Amount, ShardId, WalletId};
 
 use crate::item::Item;
@@ -42,8 +43,12 @@ pub struct Report {
     pub in_doubt_count: u64,
     /// The parts whose ends the last run has guessed.
     pub guessed: BTreeSet<String>,
-    /// The wallets that the last run has left below their floors, and by how much.
+    /// The payments that the last run has made although their debits are lost, each with whom it pays.
+    pub undebited: Vec<(String, String)>,
+    /// The wallets that may be below their floors only because something is lost or left out, and by how much.
     pub debts: Vec<(WalletId, Amount)>,
+    /// The payees of what is left out or refused.
+    pub(crate) unpaid: HashSet<WalletId>,
 }
 
 impl Report {
@@ -58,6 +63,7 @@ impl Report {
     }
 
     pub(crate) fn leave_out(&mut self, item: &Item, is_recent: bool) {
+        self.unpaid.extend(item.paid_wallets());
         if is_recent || self.left_out_old < OLD_NAMED_MAX {
             self.left_out.push(LeftOut { name: item.name(), at_ms: item.at_ms });
         }

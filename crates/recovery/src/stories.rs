@@ -4,8 +4,8 @@
 //! way, what came back, and what the input tells in part.
 
 use anyhow::{Result, ensure};
-use foldhash::HashMap;
-use tollgate_ledger::{Amount, PartId, Reason, ShardId, Step, Transfer, WalletId};
+use foldhash::{HashMap, HashSet};
+use tollgate_ledger::{Amount, PartId, Reason, ShardId, Step, Transfer, TransferId, WalletId};
 
 /// How a part has ended: credited, or returned for a reason.
 pub(crate) type End = Option<Reason>;
@@ -45,6 +45,8 @@ pub(crate) struct Stories {
     returned: HashMap<Identity, Reason>,
     /// By the lanes of payer and payee: the number of the last debit that was credited.
     arrived: HashMap<(ShardId, ShardId), u64>,
+    /// Some parts that have been paid back, by ID and leg. So they had been credited.
+    pub refunded: HashSet<(TransferId, u8)>,
 }
 
 impl Stories {
@@ -129,7 +131,7 @@ impl Stories {
     pub fn end_of_debit(&self, part: &Transfer) -> Option<End> {
         let id = &identity(part);
         match self.open.get(id) {
-            Some(story) => story.end,
+            Some(story) => story.end.or_else(|| self.end_by_refund(part)),
             None if planted::bug("recovery-forgets-returns") => Some(None),
             None => Some(self.returned.get(id).copied()),
         }
@@ -138,7 +140,13 @@ impl Stories {
     /// The end of a part that is in escrow.
     pub fn end_of_escrow(&self, part: &Transfer) -> Option<End> {
         let id = &identity(part);
-        self.open.get(id).and_then(|it| it.end).or_else(|| self.returned.get(id).copied().map(Some))
+        let end = self.open.get(id).and_then(|it| it.end);
+        end.or_else(|| self.returned.get(id).copied().map(Some))
+            .or_else(|| self.end_by_refund(part))
+    }
+
+    fn end_by_refund(&self, part: &Transfer) -> Option<End> {
+        self.refunded.contains(&(part.id.clone(), part.part_id().index())).then_some(None)
     }
 
     /// The parts of which the input has an end, and not the debit. The backup may have that.

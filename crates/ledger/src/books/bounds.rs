@@ -82,8 +82,7 @@ impl Books {
     pub(super) fn is_funded(&self, id: WalletId, debit: &Transfer, archive: &dyn Archive) -> bool {
         let entry = self.restraints.bounded(id).unwrap_or_default();
         let taken_over = debit.takeover().and_then(|it| self.hold_state(&it.hold, archive));
-        debit.is_forced()
-            || taken_over.is_some_and(|it| debit.amount <= it.released)
+        taken_over.is_some_and(|it| debit.amount <= it.released)
             || self.credit_needed(id, entry, debit.amount) <= entry.bounds.overdraft().0.into()
     }
 

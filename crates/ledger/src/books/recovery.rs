@@ -24,6 +24,8 @@ const PART_OF_GROUP: &str = "the events lack other members of its group";
 pub(crate) enum Funding {
     /// Its wallet's present overdraft. A leader proposes no more than this.
     Overdraft,
+    /// That overdraft, even for a forced payment, after a [`Recovered::Unforced`].
+    Unforced,
     /// The most that its wallet has ever owed or been allowed to, which earlier releases' logs rest on.
     AnyCredit,
     /// A loan of whatever it lacks, after a [`Recovered::Lending`].
@@ -161,7 +163,7 @@ impl Books {
                 Ok(())
             }
             Recovered::Versions(id, versions) => self.raise_versions(id, versions, archive),
-            Recovered::Unrecorded(..) | Recovered::Debts(_) => Ok(()),
+            Recovered::Unrecorded(..) | Recovered::Debts(_) | Recovered::Unforced => Ok(()),
         }
     }
 
@@ -230,8 +232,9 @@ impl Books {
             }
             (None, Some(payer)) if whole.is_forced() || may_owe(payer) => {
                 require(!whole.is_hold() || matches!(step, Step::Held(_)), INCOMPLETE.0)?;
-                let is_funded =
-                    funding == Funding::AnyCredit || self.is_funded(payer, whole, archive);
+                let is_funded = funding == Funding::AnyCredit
+                    || whole.is_forced() && funding != Funding::Unforced
+                    || self.is_funded(payer, whole, archive);
                 require(is_funded && self.lend_for_recovered(payer, whole)?, SHORT.0)?
             }
             (None, Some(payer)) => require(whole.amount <= self.unheld(payer), SHORT.0)?,

@@ -92,6 +92,7 @@ enum StoredRecovered {
     Unrecorded(u16, u64),
     Debts(Option<WalletId>),
     Versions(WalletId, crate::WalletVersions),
+    Unforced,
 }
 
 #[derive(Serialize, Deserialize)]

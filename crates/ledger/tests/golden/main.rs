@@ -213,6 +213,7 @@ fn the_steps_of_a_last_recovery_keep_their_bytes() {
     use tollgate_ledger::{Op, Recovered::*};
     let op = Op::Recover(vec![LastRun(7), Lending, Unrecorded(1, 9), Debts("3".parse().ok())]);
     assert_eq!(postcard::to_stdvec(&op).unwrap(), [34, 4, 8, 7, 9, 10, 1, 9, 11, 1, 3]);
+    assert_eq!(postcard::to_stdvec(&Unforced).unwrap(), [13]);
 }
 
 #[test]

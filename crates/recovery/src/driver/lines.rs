@@ -23,8 +23,17 @@ pub(super) enum Rule {
     Exact,
     /// The outcome is sent again with [`Recovered::Lending`]. If even that is refused, it is named and dropped.
     Lenient,
-    /// The outcome is put off. That only leaves its payer more for those that follow.
+    /// The outcome is put off. That only leaves its payer more for those that follow. A forced payment needs its money
+    /// too, and a refund its payment.
     Skipping,
+    /// It is put off likewise, but a forced payment needs no money.
+    Forcing,
+}
+
+impl Rule {
+    fn skips(self) -> bool {
+        matches!(self, Self::Skipping | Self::Forcing)
+    }
 }
 
 /// Outcomes for one restored shard that must keep their order.
@@ -215,7 +224,7 @@ impl<S: Shards> Driver<'_, S> {
             let is_due = match rule {
                 Rule::Exact => matches!(next, Entry::Outcome(it) if !it.is_endless()),
                 Rule::Lenient => !source.is_recent(number, is_gap),
-                Rule::Skipping => true,
+                Rule::Skipping | Rule::Forcing => true,
             };
             let item = match source.lane.next_if(|_| is_due && (has_begun || is_gap))? {
                 None => break,
@@ -244,16 +253,27 @@ impl<S: Shards> Driver<'_, S> {
             request.truncate(RECOVERY_WORK_MAX.saturating_sub(1 + line.items[0].outcome.work()));
             let lends = line.is_last_try && rule == Rule::Lenient;
             request.extend(lends.then_some((Recovered::Lending, true)));
-            sent.push((index, request.len()));
-            let batch = line.batch(request.len());
-            request.extend(batch.map(|it| (it.outcome.clone(), !self.pays_unpayable(it))));
+            request.extend((rule == Rule::Skipping).then_some((Recovered::Unforced, true)));
+            let skipped = request.len();
+            let is_early =
+                |it: &Item| rule.skips() && it.refunded().any(|it| self.awaited.contains(it));
+            let early = line.batch(skipped).position(is_early);
+            // An early refund is only checked, and ends the request.
+            let batch = line.batch(skipped).take(early.map_or(usize::MAX, |it| it + 1));
+            request.extend(
+                batch.map(|it| (it.outcome.clone(), !self.pays_unpayable(it) && !is_early(it))),
+            );
+            sent.push((index, skipped, early));
         }
         let mut replies = self.shards.ask(requests).await?;
         let mut has_changed = self.escrow.update(&mut replies, self.shards.now_ms());
-        for (index, skipped) in sent {
+        for (index, skipped, early) in sent {
             let line = &mut lines[index];
             let mut was_last_try = std::mem::take(&mut line.is_last_try);
-            for fit in replies[usize::from(line.shard)].fits.drain(..).skip(skipped) {
+            let fits = replies[usize::from(line.shard)].fits.drain(..).skip(skipped);
+            for (place, fit) in fits.enumerate() {
+                let waits = early == Some(place) && matches!(fit, Fit::Refused(_));
+                let fit = if waits { Fit::Short } else { fit };
                 let is_misfit = matches!(fit, Fit::Short | Fit::Refused(_));
                 let is_dropped = was_last_try || planted::bug("recovery-skips-a-misfit");
                 if is_misfit && !is_dropped {
@@ -270,8 +290,8 @@ impl<S: Shards> Driver<'_, S> {
                 }
                 let item = line.items.pop_front().expect("it was sent");
                 (line.misfit, has_changed) = (None, true);
-                if is_misfit && rule == Rule::Skipping {
-                    self.put_off(item);
+                if is_misfit && rule.skips() {
+                    self.late.push(item);
                     break;
                 }
                 was_last_try &= rule == Rule::Lenient;

@@ -80,6 +80,13 @@ impl Summary<'_> {
             ),
             shown("guessed", guessed),
             shown(
+                "no debit",
+                report
+                    .undebited
+                    .iter()
+                    .map(|(name, paid)| format!("{name}: it is made from its end alone, {paid}")),
+            ),
+            shown(
                 "in debt",
                 report.debts.iter().map(|(id, debt)| format!("wallet {id} lacks {debt}")),
             ),
@@ -107,8 +114,10 @@ impl Summary<'_> {
                     .into(),
             );
         }
-        let is_unfinished =
-            self.report.is_unfinished() || !self.report.refused.is_empty() || !self.runs.is_empty();
+        let is_unfinished = self.report.is_unfinished()
+            || !self.report.refused.is_empty()
+            || !self.report.debts.is_empty()
+            || !self.runs.is_empty();
         advice.push(match self.mode {
             Mode::Ordinary if is_unfinished => {
                 "Not all is recovered. If you have more events, run this again with those too. Once you have given all \
@@ -147,6 +156,7 @@ impl Summary<'_> {
             "in_doubt": report.in_doubt,
             "in_doubt_count": report.in_doubt_count,
             "guessed": Vec::from_iter(guessed.map(|(id, why)| json!({"id": id, "unknown": why}))),
+            "no_debit": Vec::from_iter(report.undebited.iter().map(|(id, paid)| json!({"id": id, "paid": paid}))),
             "debts": Vec::from_iter(report.debts.iter().map(|(id, debt)| json!({"wallet": id, "amount": debt.0}))),
             "unrecorded_rows": Vec::from_iter(self.runs.unrecorded.iter().map(row)),
             "lost_holds": Vec::from_iter(self.runs.lost_holds.iter().map(hold)),
