@@ -803,9 +803,9 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [618](bugs/bug-618-row-filed-under-its-first-payer-only.md) | A row was filed under its run's first payer only |
 | [619](bugs/bug-619-refused-question-taken-for-no-repeat.md) | A refused question was taken for "no repeat" |
 | [620](bugs/bug-620-last-run-paid-a-retried-attempt.md) | The last run paid an attempt that had been retried |
-| [621](bugs/bug-621-hidden-row-stood-in-the-way.md) | A row from a hidden payer stood in the way (partly open) |
+| [621](bugs/bug-621-hidden-row-stood-in-the-way.md) | A row from a hidden payer stood in the way |
 | [622](bugs/bug-622-namesake-without-a-hold.md) | A namesake was missed outside the payers of its holds |
-| [623](bugs/bug-623-recorded-row-not-compared-again.md) | A recorded row is not compared again (open) |
+| [623](bugs/bug-623-recorded-row-not-compared-again.md) | A recorded row is not compared again |
 | [624](bugs/bug-624-expired-run-called-not-found.md) | An amendment of an expiring run was told "no such transfer" |
 | [625](bugs/bug-625-sibling-taken-for-an-ancestor.md) | A webhook took a cluster that was given up for an ancestor |
 | [626](bugs/bug-626-an-entry-in-doubt-was-restored.md) | A restore had an entry that never committed |
@@ -816,12 +816,14 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [636](bugs/bug-636-bench-passed-a-lost-debit.md) | `bench` and `check` passed a lost fast payment |
 | [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried |
 | [638](bugs/bug-638-namesake-in-a-dropped-payer.md) | An amendment missed a namesake in the payer that it dropped |
-| [639](bugs/bug-639-unfunded-run-is-no-namesake.md) | A run that lacked funds is no namesake (open) |
+| [639](bugs/bug-639-unfunded-run-is-no-namesake.md) | A run that lacked funds is no namesake |
 | [640](bugs/bug-640-recent-hold-left-out.md) | The last run leaves out a recent hold that has its money |
-| [641](bugs/bug-641-recent-refund-left-out.md) | The last run leaves out a recent refund that only its payee has recorded (open) |
-| [642](bugs/bug-642-recent-forced-payment-made-a-debt.md) | A recent forced payment put a wallet into debt, unnamed (partly open) |
+| [641](bugs/bug-641-recent-refund-left-out.md) | The last run leaves out a recent refund that only its payee has recorded |
+| [642](bugs/bug-642-recent-forced-payment-made-a-debt.md) | A recent forced payment put a wallet into debt, unnamed |
 | [643](bugs/bug-643-retry-from-another-payer.md) | The last run paid a row that another payer had retried |
 | [644](bugs/bug-644-typescript-dropped-kept.md) | TypeScript's events dropped `kept` |
 | [645](bugs/bug-645-own-key-of-another-rows-retry.md) | A row's own key could be that of another row's retry |
+| [646](bugs/bug-646-refund-without-its-payment.md) | A recovered refund stood without its payment |
+| [647](bugs/bug-647-payments-without-debits-unlisted.md) | A payment that was made from its credit alone was in no list |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
 | [670](bugs/bug-670-dev-lost-its-ports.md) | `dev` hung where its ports were ephemeral ones |
