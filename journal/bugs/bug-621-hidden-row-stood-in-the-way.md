@@ -6,7 +6,7 @@
 
 **Cause.** The hidden rows had the places for any payer, and the leader looked only under the payer of the new row besides.
 
-**Fix.** If it finds only hidden rows, the leader also looks under the token's first 64 wallets. For a token with more, it reads a list of up to 16 payers that the row has been filed under, which is kept from version 20. If that list is full and at least half of it is hidden, the row counts as a repeat of the run `hidden`. That tells a token only that eight or more wallets pay one payee the same, which is no salary.
+**Fix.** If it finds only hidden rows, the leader also looks under the token's first 64 wallets. For a token with more, it reads a list of up to 16 payers that the row has been filed under, which is kept from version 20. One run gets at most eight places. So if the list lacks a payer, it has eight of other runs than the one that asks. A readable one is a repeat, and if eight are hidden, the row counts as a repeat of the run `hidden`. That tells a token only that eight or more wallets pay one payee the same, which is no salary.
 
 | Option | Why not |
 |---|---|
@@ -15,8 +15,8 @@
 | List every payer | A file with thousands of like rows would take quadratic time. |
 | File the payers in a tree | A retention forgets its root first. |
 
-**What is left.** Rows that were recorded before version 20 are not listed. A run that has itself had the row from more than eight payers can fill the list. When it is resumed, it then misses a later run's row from a further payer, if a third run from a hidden payer has come between.
+**What is left.** Rows that were recorded before version 20 are not listed.
 
 **Tests.** `a_row_is_found_under_each_payer_that_its_run_has_had` and `a_row_is_found_under_any_of_a_tokens_many_wallets`.
 
-**Cost.** Up to 96 more lookups for a row whose like is hidden, which are charged to the caller. From an owner's third like row on, one more event for each new payer, or with a retention for each row.
+**Cost.** Up to 96 more lookups for a row whose like is hidden, which are charged to the caller. From an owner's third like row on, one more event for each new payer, or with a retention for each row, and up to 16 lookups.

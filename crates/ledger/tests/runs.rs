@@ -245,27 +245,29 @@ fn a_row_from_a_hidden_payer_does_not_put_its_run_ahead_of_a_rival() {
     }
 }
 
-/// Bug 621. Up to 16 payers are listed, and a list that hidden ones have filled counts as a repeat.
+/// Bug 621. The run that asks has had the row from some payers of its own, and then another from hidden ones.
 #[test]
 fn a_row_is_found_under_any_of_a_tokens_many_wallets() {
-    for (hidden, is_forgetful) in
-        [1, 2, 10, 16, 17, 100].into_iter().flat_map(|it| [(it, false), (it, true)])
-    {
-        let (mut shard, jan, feb) = (Shard::at(VERSION_20), dated(NOW), dated(NOW + 1));
-        if is_forgetful {
+    let cases = [0, 1, 8, 30].into_iter().flat_map(|own| [1, 2, 7, 10, 100].map(|it| (own, it)));
+    for ((own, hidden), forgets) in cases.flat_map(|it| [(it, false), (it, true)]) {
+        let (mut shard, [jan, feb, mar]) =
+            (Shard::at(VERSION_20), [0, 1, 2].map(|it| dated(NOW + it)));
+        if forgets {
             shard.apply(Op::Forget(NOW - HOUR), NOW);
         }
-        let write = |shard: &mut Shard, payers: &[u64]| {
-            payers.chunks(64).for_each(|it| shard.write_from(&jan, it));
-        };
-        write(&mut shard, &Vec::from_iter(1_000..1_000 + hidden));
+        for (run, payers) in [(&jan, 200..200 + own), (&feb, 1_000..1_000 + hidden)] {
+            Vec::from_iter(payers).chunks(20).for_each(|it| shard.write_from(run, it));
+        }
         let found =
-            |shard: &Shard| shard.repeats_from(&feb, 1, (1, 100)).map(|it| it.run.to_string());
-        assert_eq!(found(&shard), (hidden > 16).then(|| "hidden".into()), "{hidden}");
-        assert_eq!(shard.repeats_from(&feb, 1, (1, 64)), None);
-        write(&mut shard, &[100, 2_000, 2_001]);
+            |shard: &Shard| shard.repeats_from(&jan, 1, (1, 300)).map(|it| it.run.to_string());
+        assert_eq!(found(&shard), (hidden > 8).then(|| "hidden".into()), "{own}, {hidden}");
+        assert_eq!(shard.repeats_from(&jan, 1, (1, 64)), None);
+        shard.write_from(&mar, &[100]);
+        (2_000..2_002).for_each(|it| shard.write_from(&feb, &[it]));
+        shard.write_from(&dated(NOW + 3), &[3_000]);
+        shard.write_from(&dated(NOW + 4), &[3_001]);
         let found = found(&shard).expect("the hidden rows stand in the way");
-        assert!(found == jan.name.to_string() || hidden > 13, "{hidden}");
+        assert!(found == mar.name.to_string() || hidden > 2, "{own}, {hidden}");
     }
 }
 

@@ -34,8 +34,9 @@ const STEP_MS_MIN: u64 = 1 << 10;
 
 /// Under how many of a token's wallets a row is looked for, if its like from a hidden payer may stand in the way.
 const PAYERS_TRIED: usize = 64;
-/// How many payers the list of a row has.
-const PAYERS_LISTED: usize = 16;
+/// How many payers of one run the list of a row has. It has twice as many in all. So if it lacks a run's payer, it has
+/// that many payers of runs other than the one that asks.
+const PAYERS_LISTED: usize = 8;
 /// Stands for a run whose name a token may not learn.
 const HIDDEN_RUN: &str = "hidden";
 
@@ -72,7 +73,7 @@ impl RunId {
 
     /// The places in the list of the payers of a payment like this.
     fn list(&self, payment: &Transfer, filing: Filing) -> impl Iterator<Item = TransferId> {
-        (0..PAYERS_LISTED).map(move |nth| self.hashed(filing, &("list", like(payment), nth)))
+        (0..2 * PAYERS_LISTED).map(move |nth| self.hashed(filing, &("list", like(payment), nth)))
     }
 }
 
@@ -120,10 +121,10 @@ impl Books {
                     let list =
                         run.list(payment, filing).filter_map(|id| self.row_at(run, &id, archive));
                     let (seen, hidden): (Vec<_>, Vec<_>) = list.partition(is_readable);
-                    is_crowded =
-                        seen.len() + hidden.len() == PAYERS_LISTED && hidden.len() >= seen.len();
+                    is_crowded = hidden.len() >= PAYERS_LISTED;
                     payers.extend(seen.iter().map(|it| it.payer));
-                    *payers_tried += PAYERS_LISTED;
+                    rows.extend(seen);
+                    *payers_tried += 2 * PAYERS_LISTED;
                 }
                 *payers_tried += payers.len();
                 rows.extend(payers.into_iter().flat_map(|it| read(Some(it))));
@@ -185,8 +186,8 @@ impl Books {
 
     /// The place in its list for the payer of a row that is filed under that payer, if it needs one and gets one.
     ///
-    /// A lasting row takes over its payer's place, or else the oldest of a full list. So the list stays full for as long
-    /// as any row that it lacks is kept.
+    /// A lasting row takes over its payer's place, or the oldest if there is no room. So whatever has pushed a row out
+    /// of the list outlasts it.
     fn list_payer(
         &self,
         run: &RunId,
@@ -195,15 +196,28 @@ impl Books {
         claimed: &HashMap<TransferId, Key>,
     ) -> Option<TransferId> {
         let filing = self.filing().filter(|_| self.version() >= VERSION_20)?;
-        let mut taken = Vec::new();
-        for id in run.list(payment, filing).filter(|it| !claimed.contains_key(it)) {
-            let Some(row) = self.row_at(run, &id, archive) else { return Some(id) };
-            if row.payer == payment.id.wallet {
-                return (filing == LASTING).then_some(id);
+        let (mut free, mut taken, mut own) = (None, Vec::new(), 0);
+        for id in run.list(payment, filing) {
+            if let Some(claimant) = claimed.get(&id) {
+                own += usize::from(*claimant == run.name);
+            } else if let Some(row) = self.row_at(run, &id, archive) {
+                own += usize::from(row.run == run.name);
+                taken.push((row, id));
+            } else {
+                free.get_or_insert(id);
+                if filing != LASTING {
+                    break;
+                }
             }
-            taken.push((row.event, id));
         }
-        taken.into_iter().min().filter(|_| filing == LASTING).map(|(_, id)| id)
+        let is_same = |row: &Filed| row.payer == payment.id.wallet;
+        if own >= PAYERS_LISTED {
+            free = None;
+            taken.retain(|(row, _)| row.run == run.name);
+        }
+        free.take_if(|_| taken.iter().any(|(row, _)| is_same(row)));
+        let replaced = taken.into_iter().min_by_key(|(row, _)| (!is_same(row), row.event));
+        free.or(replaced.filter(|_| filing == LASTING).map(|(_, id)| id))
     }
 
     /// How a new row is filed, if it can be.
