@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::FutureExt;
 use tollgate_ledger::{Amount, Reason, Reference, RunId, Status, Tier, Transfer, WalletId};
 use tollgate_wire::{Refusal, Request, clock};
 
@@ -84,18 +85,22 @@ impl<'a> Driver<'a> {
             Some(Amend::Latest) => Some(self.revision_at(began).await?),
             Some(Amend::LatestAt(time)) => Some(self.revision_at(time).await?),
         };
-        let result = self.rounds().await;
+        let mut result = self.rounds().await;
         if !self.has_sent && result != Ok(None) {
             self.release(Holds::is_fresh).await;
         }
-        if let Ok(Some(stop)) = &result {
-            self.file_paid_rows(stop)
-                .await
-                .or_else(|it| if is_barred(&it) { Ok(()) } else { Err(it) })?;
+        if let Ok(Some(stop)) = &result
+            && let Err(error) = self.file_paid_rows(stop).await
+            && !is_barred(&error)
+        {
+            result = Err(error);
         }
         let stop = match result {
             Ok(stop) => stop,
             Err(error) if self.has_sent => Some(Stop::Failed(error)),
+            Err(error) if self.holds.values().any(Holds::may_hold) => {
+                return Err(Error { effect: Effect::Unknown, ..error });
+            }
             Err(error) => return Err(error),
         };
         let [rows, missing] =
@@ -410,11 +415,12 @@ impl<'a> Driver<'a> {
         Ok(if goes_on { Round::Overtaken } else { Round::Finished })
     }
 
-    /// Voids some of the holds. One that cannot be voided now will expire.
+    /// Voids some of the holds, each whatever becomes of the others.
     async fn release(&mut self, is_unneeded: impl Fn(&Holds) -> bool) {
         let requests = self.requests;
         let unneeded = Vec::from_iter(self.holds.values_mut().filter(|it| is_unneeded(it)));
-        _ = requests.each(("releasing", ROWS_AT_ONCE), unneeded, |it| it.void(requests)).await;
+        let void = |it| Holds::void(it, requests).map(Ok);
+        _ = requests.each(("releasing", ROWS_AT_ONCE), unneeded, void).await;
     }
 }
 

@@ -20,7 +20,7 @@ use super::{
     origin::run_of,
     requests::{Requests, is_barred},
 };
-use crate::{Error, Outcome, authorization};
+use crate::{Effect, Error, Outcome, authorization};
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -43,6 +43,8 @@ pub struct Holds {
     /// Whether this call has made it, and whether it then had an earlier call's money.
     pub is_own: bool,
     has_inherited: bool,
+    /// Whether it has asked for a hold, and has had no answer.
+    is_in_doubt: bool,
     /// Whether this call's latest hold names the run, as its captures then must.
     names_run: bool,
     /// Whether another call has made it since this one first looked.
@@ -163,6 +165,7 @@ impl Holds {
             active: None,
             is_own: false,
             has_inherited: false,
+            is_in_doubt: false,
             names_run: false,
             is_overtaken: false,
             is_surveyed: false,
@@ -192,6 +195,11 @@ impl Holds {
     /// Whether all its money was free before this call.
     pub fn is_fresh(&self) -> bool {
         self.is_own && !self.has_inherited
+    }
+
+    /// Whether a hold of this call is active, or may yet be granted.
+    pub fn may_hold(&self) -> bool {
+        self.is_in_doubt || self.is_own && self.active.is_some()
     }
 
     pub async fn survey(&mut self, requests: Requests<'_>) -> Result<(), Error> {
@@ -303,7 +311,7 @@ impl Holds {
             Err(error) if error.refusal() == Some(&Refusal::Conflict) => {
                 return Ok(Secured::Overtaken(request.id));
             }
-            hold => hold?,
+            hold => hold.inspect_err(|it| self.is_in_doubt |= it.effect == Effect::Unknown)?,
         };
         (self.count, self.has_stem) = (self.count + 1, true);
         let Some(reason) = hold.status.reason() else {
@@ -318,10 +326,12 @@ impl Holds {
         }
     }
 
-    pub async fn void(&mut self, requests: Requests<'_>) -> Result<(), Error> {
-        let Some((key, _)) = self.active.take() else { return Ok(()) };
-        let id = self.id(key);
-        requests.patiently(|| requests.client.void(id.clone())).await.map(drop)
+    /// A hold that cannot be voided now will expire.
+    pub async fn void(&mut self, requests: Requests<'_>) {
+        let Some(id) = self.active_key().map(|key| self.id(key.clone())) else { return };
+        if requests.patiently(|| requests.client.void(id.clone())).await.is_ok() {
+            self.active = None;
+        }
     }
 }
 

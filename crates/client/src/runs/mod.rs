@@ -183,7 +183,8 @@ impl Run {
 impl Client {
     /// Pays the rows of a run that are still unpaid. After any failure, call it again with the same run.
     ///
-    /// An error means that this call has sent no row. Otherwise see [`Report::is_paid`].
+    /// An error means that this call has sent no row. If its effect is unknown, the call may have left a hold or a
+    /// revision, which the next takes over. Otherwise see [`Report::is_paid`].
     ///
     /// ```no_run
     /// # async fn example(client: tollgate_client::Client) -> Result<(), Box<dyn std::error::Error>> {

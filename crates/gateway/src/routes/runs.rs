@@ -104,7 +104,12 @@ pub async fn pay_run(
         ..Problem::new(Code::Unavailable, "the gateway is stopping")
     };
     let (report, run) = paying.await.map_err(stopped)?;
-    let report = report.map_err(|error| Problem::from(error).without_effect())?;
+    let report = report.map_err(|error| match error.effect {
+        tollgate_client::Effect::None => Problem::from(error).without_effect(),
+        tollgate_client::Effect::Unknown => {
+            Problem { effect: Some(Effect::Unknown), ..error.into() }
+        }
+    })?;
     if let Some(problem) = interruption(&report) {
         return Err(Problem { effect: Some(Effect::Unknown), ..problem });
     }

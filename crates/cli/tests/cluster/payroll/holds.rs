@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use tollgate_client::authorization;
-use tollgate_ledger::{Amount, TransferId};
+use tokio::sync::Notify;
+use tollgate_client::{
+    Effect, authorization,
+    runs::{Observer, Payment, Run},
+};
+use tollgate_ledger::{Amount, RunId, TransferId};
 
 use super::{File, finals, wallets};
 use crate::harness::Dev;
@@ -70,4 +74,31 @@ async fn a_frozen_payers_hold_stays_and_does_not_grow() {
         dev.run(&file.pay(&text, "--from 90 --key jan --again")).await.says(3, "payer_frozen");
         assert_eq!(dev.balance(id("any").wallet).await.held.0, 20);
     }
+}
+
+/// Bug 648. The payer's shard stops once the hold is granted, so only a read fails, and the hold cannot be voided.
+#[tokio::test]
+async fn a_call_that_leaves_a_hold_does_not_claim_to_have_had_no_effect() {
+    struct Recording(Notify);
+    impl Observer for Recording {
+        fn progress(&self, step: &'static str, _: usize, _: usize) {
+            (step == "recording").then(|| self.0.notify_one());
+        }
+    }
+    let (dev, recording) = (Dev::start(2, 1).await, Recording(Notify::new()));
+    let (to, from) = (dev.wallet(0, 0).await, dev.wallet(1, 10).await);
+    let row = Payment { from, to, amount: Amount(10), reference: None, key: None };
+    let run = Run::new(RunId { owner: Some(to), name: "jan".parse().unwrap() }, vec![row]);
+    let (client, payer) =
+        (dev.client.with_deadline(Duration::from_secs(2)), dev.leader(1).await.unwrap());
+    let mut paying = std::pin::pin!(client.pay_run_with(&run, &recording));
+    tokio::select! {
+        biased;
+        () = recording.0.notified() => dev.pause(payer).await,
+        early = &mut paying => panic!("{early:?}"),
+    }
+    assert_eq!(paying.await.unwrap_err().effect, Effect::Unknown);
+    dev.resume(payer).await;
+    assert!(dev.client.pay_run(&run).await.unwrap().is_paid());
+    assert_eq!(dev.balance(from).await.held.0, 0);
 }
