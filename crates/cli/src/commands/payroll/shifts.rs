@@ -111,7 +111,7 @@ fn is_number(cell: &str) -> bool {
         && cell.bytes().all(|it| it.is_ascii_digit() || it == b'.')
 }
 
-/// A cell without the one word or sign at its end, which may be a currency.
+/// A cell without the words and signs after its last digit, which may name a currency.
 fn without_unit(cell: &str) -> &str {
-    cell.trim_end_matches(|it: char| !it.is_ascii_digit() && !it.is_whitespace()).trim_end()
+    cell.trim_end_matches(|it: char| !it.is_ascii_digit())
 }
