@@ -825,5 +825,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [645](bugs/bug-645-own-key-of-another-rows-retry.md) | A row's own key could be that of another row's retry |
 | [646](bugs/bug-646-refund-without-its-payment.md) | A recovered refund stood without its payment |
 | [647](bugs/bug-647-payments-without-debits-unlisted.md) | A payment that was made from its credit alone was in no list |
+| [648](bugs/bug-648-no-effect-with-a-hold.md) | A payroll that had left a hold claimed to have had no effect |
+| [649](bugs/bug-649-currency-of-two-words.md) | `1,200 US dollars` was paid as 1 |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
 | [670](bugs/bug-670-dev-lost-its-ports.md) | `dev` hung where its ports were ephemeral ones |

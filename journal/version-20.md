@@ -34,10 +34,9 @@ The last fixes, 600 to 608 and 610 to 616, and that of 596, have had no tester o
 - By reading, a batch's chain of places also breaks at a row that is forbidden or overloaded, and a resend after a gateway's crash inherits the old places' expiry.
 - By reading, `Jobs::resume` may reorder a payer's rows after a pause that was called off. A cancel leaves its payment's place behind. A group's members ignore `downgrade: false`. Stale offers of another asset count towards a sweep.
 - A batch through a capped wallet once failed with `payee_limit`, although it fits in order. A lost sweep that was resent, and then paid more, once had a ticket that said `superseded`.
-- A run whose `hold_for_ms` is below the round trip kept taking holds for over a minute. Two payrolls under faults left a hold behind. By reading, a run can answer `effect: none` while its hold may still be granted.
-- `1,200 US dollars` passes a dry run without `--total`.
+- A run whose `hold_for_ms` is below the round trip kept taking holds for over a minute.
 - A webhook compares only the count of restores, so the cursor of a sibling's descendant could skip events.
-- Payments that a recovery makes from a credit alone are in none of its lists. One `--at` was refused after kills.
+- One `--at` was refused after kills.
 - A recycled segment's time of change was 134 ms after its time of writing, against 20 ms of slack. A power cut just then could get a sound disk doubted.
 - A store that trickles could hold up a whole server's history. `drop_history` removes only the link of an archive that is a symbolic link. `shrink` can go by a reading of free space that is a second old.
 - `move`, `expand` and `replace` are untried with a cluster file from before a doubling. A wiped machine with outdated addresses is told to start replicas that are running.
