@@ -26,11 +26,10 @@ impl Oracle {
     pub(super) fn follow_doubling(&mut self, shard: ShardId, step: &ReshardStep) -> Check {
         match *step {
             ReshardStep::Pause(..) => {}
-            ReshardStep::Resume(attempt) => {
-                let first = self.truth.books(0);
-                let is_over = first.reshard_attempt() > attempt || !first.is_paused();
+            // A shard may withdraw before shard 0 has decided. A later `Double` then finds it not paused.
+            ReshardStep::Resume(_) => {
                 let is_whole = usize::from(self.truth.books(shard).shards()) == self.logs.len();
-                ensure!(is_over && is_whole, "doubling", "shard {shard} has resumed on its own");
+                ensure!(is_whole, "doubling", "shard {shard} has resumed after the doubling");
                 self.paths.hit(Path::DoublingCalledOff);
             }
             ReshardStep::Double(attempt) => return self.double(attempt),
