@@ -140,11 +140,9 @@ fn a_holder_that_nobody_follows_rejoins() {
     assert!(shard.try_commit(ms(3_000)).is_some());
 }
 
-/// Bug 526, which is open. Its floor came while a peer was away, and no election has skipped the terms that it
-/// may have forgotten.
-#[test]
-#[should_panic(expected = "the heir has not resigned")]
-fn an_heir_can_resign_in_its_turn() {
+/// The last seat's holder is an heir. Its floor came while a peer was away, and no election has skipped the
+/// terms that it may have forgotten.
+fn with_an_heir() -> (Shard, Id) {
     let mut shard = Shard::found(1, Config::new(0, 3));
     let first = resign_last_seat(&mut shard);
     [1, 2].into_iter().for_each(|id| shard.crash(id));
@@ -154,12 +152,32 @@ fn an_heir_can_resign_in_its_turn() {
     shard.start(1);
     shard.run(ms(5_000));
     assert_eq!(shard.oracle.leaders.len(), 1);
+    (shard, first)
+}
 
+/// Bug 526. The second heir's clock is far behind, so only the bequest can make it skip those terms.
+#[test]
+fn an_heir_can_resign_in_its_turn() {
+    for dead in [0, 1] {
+        let (mut shard, first) = with_an_heir();
+        let second = shard.replace(2);
+        shard.machines[second].clock_error_s = -1_000_000;
+        shard.cut(&[second], &[0, 1]);
+        assert!(shard.resign(first, second), "the heir has not resigned");
+        shard.run(ms(100));
+        [dead, first].into_iter().for_each(|id| shard.crash(id));
+        shard.cuts.clear();
+        assert!(shard.try_commit(ms(3_000)).is_some());
+        assert!(shard.process(second).consensus.term() > 1_800_000_000);
+    }
+}
+
+#[test]
+fn its_bequest_costs_no_election_if_nobody_dies() {
+    let (mut shard, first) = with_an_heir();
     let second = shard.replace(2);
-    shard.cut(&[second], &[0, 1]);
-    assert!(shard.resign(first, second), "the heir has not resigned");
-    shard.run(ms(100));
-    [0, first].into_iter().for_each(|id| shard.crash(id));
-    shard.cuts.clear();
-    assert!(shard.try_commit(ms(3_000)).is_some());
+    assert!(shard.resign(first, second));
+    shard.until("it joins", |shard| shard.role(second) == Some(Role::Follower));
+    shard.run(ms(2_000));
+    assert_eq!(shard.oracle.leaders.len(), 1);
 }

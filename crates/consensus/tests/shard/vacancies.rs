@@ -12,17 +12,26 @@ const OTHERS: [Id; 3] = [C, 3, 4];
 
 /// All five have lost power, and B has not come back. A is the first to be tired of waiting.
 fn waiting_for_b() -> Shard {
+    waiting_with_marks(&[])
+}
+
+/// The machines in `marked` have only had their processes restarted.
+fn waiting_with_marks(marked: &[Id]) -> Shard {
     let config = Config { strict: true, lost_after: Some(ms(2000)), ..Config::new(0, 5) };
     let mut shard = Shard::found(1, config);
     shard.machines[A].config.lost_after = Some(ms(1000));
     (0..5).for_each(|id| shard.crash(id));
+    marked.iter().for_each(|&id| shard.machines[id].config.is_vouched_for = true);
     [A].into_iter().chain(OTHERS).for_each(|id| shard.start(id));
     shard
 }
 
 /// A has vacated B, and is cut off before anybody has heard of that.
 fn with_a_hidden_vacancy() -> Shard {
-    let mut shard = waiting_for_b();
+    hide_a_vacancy(waiting_for_b())
+}
+
+fn hide_a_vacancy(mut shard: Shard) -> Shard {
     let before = shard.process(A).consensus.holders();
     while shard.process(A).consensus.holders() == before {
         shard.run(ms(1) / 10);
@@ -48,8 +57,10 @@ fn reboot(shard: &mut Shard, ids: &[Id]) {
     }
 }
 
-/// B returns. The four wait for A, and do not vacate it.
+/// B returns with its mark, so it makes no claim that would void its vacancy. The four wait for A, and do not
+/// vacate it.
 fn only_b_is_vacated(mut shard: Shard) {
+    shard.machines[B].config.is_vouched_for = true;
     shard.start(B);
     shard.run(ms(5000));
     assert_eq!(vacated(&shard, C), []);
@@ -105,4 +116,81 @@ fn a_promise_that_came_to_nothing_ends_once_all_five_have_committed() {
     shard.crash(A);
     shard.commit();
     assert_eq!(vacated(&shard, C), [A]);
+}
+
+/// Runs for so many milliseconds, in none of which a disk may record two vacancies.
+fn never_two_vacancies(shard: &mut Shard, time_ms: u64) {
+    for _ in 0..time_ms {
+        shard.run(ms(1));
+        for id in (0..5).filter(|&id| shard.role(id).is_some()) {
+            assert!(vacated(shard, id).len() <= 1, "two vacancies\n{}", shard.describe());
+        }
+    }
+}
+
+/// Bug 473. All five commit after the promises, and only C has heard that A has used them.
+#[test]
+fn a_vacancy_that_only_an_absent_peer_knows_of_makes_no_second_one() {
+    let mut shard = waiting_with_marks(&[B, C, 3]);
+    shard.run(ms(100));
+    let old = shard.machines[A].drive.clone();
+    let mut shard = hide_a_vacancy(shard);
+    shard.start(B);
+    shard.commit();
+    shard.run(ms(2000));
+
+    shard.cut(&[C], &[B, 3, 4]);
+    shard.cuts.retain(|pair| ![(A, C), (C, A)].contains(pair));
+    shard.until("C hears of it", |it| vacated(it, C) == [B]);
+    shard.run(ms(100));
+    shard.crash(C);
+    shard.run(ms(10));
+    shard.restart_with(A, old);
+    shard.run(ms(10));
+    shard.cuts.clear();
+    shard.commit();
+    shard.run(ms(3000));
+
+    reboot(&mut shard, &[A, 3, 4]);
+    shard.until("they go on without C", |it| vacated(it, 3) == [C]);
+    shard.run(ms(10));
+    shard.start(C);
+    never_two_vacancies(&mut shard, 3000);
+    shard.commit();
+}
+
+/// A has got a promise, and dies for good. Then B returns.
+fn after_the_askers_death(mut shard: Shard) -> Shard {
+    shard.run(ms(100));
+    let syncs = shard.machines[C].syncs;
+    shard.until("C promises", |it| it.machines[C].syncs > syncs);
+    shard.crash(A);
+    shard.start(B);
+    shard
+}
+
+/// Bug 473.
+#[test]
+fn a_promise_ends_if_its_asker_dies_and_the_silent_seat_returns() {
+    let mut shard = after_the_askers_death(waiting_for_b());
+    shard.commit();
+    assert_eq!(vacated(&shard, C), [A]);
+}
+
+#[test]
+fn a_vacancy_that_its_seat_has_outranked_never_counts() {
+    let mut shard = with_a_hidden_vacancy();
+    shard.start(B);
+    shard.commit();
+    assert_eq!(vacated(&shard, C), [A]);
+    shard.cuts.clear();
+    never_two_vacancies(&mut shard, 3000);
+    assert_eq!([vacated(&shard, A), vacated(&shard, C)], [[]; 2]);
+}
+
+/// What is left of bug 473. B would have to give up its mark, and then no seat is vacated without an operator.
+#[test]
+#[should_panic(expected = "the shard commits within 10 s")]
+fn even_if_that_seat_has_kept_its_mark() {
+    after_the_askers_death(waiting_with_marks(&[B])).commit();
 }
