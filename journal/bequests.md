@@ -16,7 +16,7 @@ Call the leader L, the other follower F, the old holder O and the new one N. The
 ## The steps
 
 1. The joiner names its process to the other seats, which tell O.
-2. Once the move has committed, O stops voting and acknowledging, and marks its own disk as doubted. It then sends a *bequest*: its term, the end of its log, and the heir's name.
+2. Once the move has committed, O stops voting and acknowledging, and marks its own disk as doubted. It then sends a *bequest*: its term, or [its bound on forgotten ones](bugs/bug-526-holder-that-could-not-resign.md), the end of its log, and the heir's name.
 3. The others withhold the move until each has the bequest and that log, since the news would stop O. If L is dead, F copies the log from O. A silent seat is waited for two election timeouts.
 4. N asks for a floor as before. If it has none after half a second or a second, it takes the bequest's, from peers that make a majority with it.
 

@@ -15,14 +15,16 @@
 //! 4. The heir is a process and no disk, so it cannot have forgotten promises of its own.
 //!
 //! The heir waits for the usual floor first, and for longer than any lease that the old holder granted.
+//!
+//! The old holder may have a bound on terms that it has forgotten (see `forgotten_terms`). It then names that
+//! bound as its term. An heir that spends its vote there helps to elect nobody at or below it.
 
 use std::time::Instant;
 
-use super::{Consensus, Recovery};
+use super::Consensus;
 use crate::entry::BySeat;
 use crate::message::{Bequest, Body};
-use crate::outbox::{After, Outbox};
-use crate::record::Doubt;
+use crate::outbox::After;
 use crate::{Config, Holder, Position, Seat};
 
 /// After so many election timeouts, a holder that has resigned and is still there rejoins.
@@ -70,9 +72,17 @@ impl Inheritance {
         self.offers[usize::from(seat)] = None;
     }
 
-    /// The latest term in which the seat may have voted.
-    pub fn term(&self) -> u64 {
-        self.offers.iter().flatten().map(|(bequest, _)| bequest.term).max().unwrap_or(0)
+    /// Whether the heir has waited long enough for the usual floor.
+    fn is_due(&self, now: Instant, config: &Config) -> bool {
+        let patience = config.inherited_lease().max(2 * config.election_timeout);
+        self.first_offered_at.is_some_and(|at| now >= at + patience)
+    }
+
+    /// The latest term in which the seat may have voted. An earlier floor does not rest on the bequest, and
+    /// needs no term that would depose the leader.
+    pub fn term(&self, now: Instant, config: &Config) -> u64 {
+        let terms = self.offers.iter().flatten().map(|(bequest, _)| bequest.term);
+        terms.max().filter(|_| self.is_due(now, config)).unwrap_or(0)
     }
 
     /// The floor for `holder`, given where the log of each peer that has heard of it ends.
@@ -83,8 +93,9 @@ impl Inheritance {
         holder: Holder,
         log_end_of: impl Fn(Seat) -> Option<Position>,
     ) -> Option<Position> {
-        let patience = config.inherited_lease().max(2 * config.election_timeout);
-        self.first_offered_at.filter(|&at| now >= at + patience)?;
+        if !self.is_due(now, config) {
+            return None;
+        }
         let floors = config.peers().filter_map(|seat| {
             let (bequest, _) = self.offers[usize::from(seat)].filter(|it| it.1 == holder)?;
             let promised = Some(bequest.last).filter(|_| !planted::bug("heir-ignores-old-log"));
@@ -102,31 +113,20 @@ impl Consensus {
     }
 
     /// Stops voting and acknowledging, so that `heir` can take the seat in the next generation. Call it only
-    /// once that move has committed. Says whether it did, which takes a replica that has forgotten nothing.
+    /// once that move has committed. Says whether it did, which takes a replica that has rejoined.
     pub fn resign(&mut self, now: Instant, heir: u64) -> bool {
-        let is_sound = self.recovering().is_none()
-            && self.recovery.is_reconciled
-            && self.recovery.boot_write.is_none()
-            && self.recovery.forgotten_terms <= self.term()
-            && !self.is_log_only();
-        if !is_sound {
+        if !self.may_give_up_floor() {
             return false;
         }
-        self.unsettle();
-        self.now = now;
-        self.step_down();
-        self.node.forget_leader();
-        (self.outbox, self.acknowledges) = (Outbox::default(), None);
-        let (seat, holder, term) = (self.config.seat, self.roster.holder(), self.term());
-        let (last, committed) = (self.last_position(), self.node.reached());
+        let (seat, holder) = (self.config.seat, self.roster.holder());
+        let bound =
+            if planted::bug("bequest-forgets-terms") { 0 } else { self.recovery.forgotten_terms };
+        let (term, last, committed) =
+            (self.term().max(bound), self.last_position(), self.node.reached());
         let bequest = Bequest { seat, holder, heir, term, last, committed };
         let until = now + self.config.election_timeout * RESIGNED_TIMEOUTS;
-        self.roster.give_up_claim();
-        let doubt = if planted::bug("resign-only-in-memory") { Doubt::None } else { Doubt::Copied };
-        self.recovery = Recovery {
-            resignation: Some(Resignation { bequest, until }),
-            ..Recovery::new(now, doubt, self.recovery.promise, last)
-        };
+        self.give_up_floor(now);
+        self.recovery.resignation = Some(Resignation { bequest, until });
         true
     }
 

@@ -23,6 +23,11 @@ impl Consensus {
         )
     }
 
+    /// Whether it has no floor, and no peer has reported a log that ranks above its own.
+    pub fn waits_with_longest_log(&self) -> bool {
+        self.recovery.needs_floor() && self.recovery.peers_ahead_of(self.last_position()).is_empty()
+    }
+
     /// Whether it is recovering for good.
     pub fn is_halted(&self) -> bool {
         self.recovery.rejoin.is_halted()

@@ -3,8 +3,9 @@
 use std::time::Instant;
 
 use super::reconciled::OwedCommit;
-use super::{Ask, Consensus, forgotten_terms};
+use super::{Ask, Consensus, Recovery, forgotten_terms};
 use crate::outbox::Outbox;
+use crate::record::Doubt;
 
 impl Consensus {
     /// Runs in each poll.
@@ -16,7 +17,7 @@ impl Consensus {
             self.advance_rejoin();
         }
         self.record_owed_commit();
-        self.drop_ended_promise();
+        self.tend_promise();
         if self.awaits_founders() {
             self.election.joined(self.now);
             self.greet();
@@ -67,14 +68,13 @@ impl Consensus {
                 self.recovery.rejoin.lacked_commit(&self.config, floor, self.node.reached());
             let is_founding = self.recovery.rejoin.is_founding(&self.roster);
             if self.recovery.rejoin.owes_claim(&self.config, &self.roster) {
-                self.roster.claim(floor.committed_index());
-                // Nothing may bear the claim before it is on disk.
-                (self.outbox, self.recovery.greet_at) = (Outbox::default(), self.now);
+                self.claim_seat(floor.committed_index());
             } else if let Some(term) = self.recovery.rejoin.take_floor(floor) {
                 self.recovery.is_reconciled = !needs_reconciling && lacked.is_none();
                 self.recovery.owed_commit =
                     lacked.filter(|_| !needs_reconciling).map(OwedCommit::Lacked);
-                self.node.spend_vote(term);
+                let inherited = self.recovery.rejoin.inheritance.term(self.now, &self.config);
+                self.node.spend_vote(term.max(inherited));
                 // A lost commit that is still told of would refute every restart in a lower term.
                 let told = self.roster.latest_commit().term;
                 if forgotten_terms::is_within_reach(self.term(), told) {
@@ -109,6 +109,34 @@ impl Consensus {
         } else {
             self.greet();
         }
+    }
+
+    /// See [`Roster::claim`](crate::roster::Roster::claim).
+    pub(super) fn claim_seat(&mut self, committed: Option<u64>) {
+        self.roster.claim(committed);
+        // Nothing may bear the claim before it is on disk.
+        (self.outbox, self.recovery.greet_at) = (Outbox::default(), self.now);
+    }
+
+    /// Whether it has rejoined in full, with its history, and has that on disk.
+    pub(super) fn may_give_up_floor(&self) -> bool {
+        self.recovering().is_none()
+            && self.recovery.is_reconciled
+            && self.recovery.boot_write.is_none()
+            && !self.is_log_only()
+    }
+
+    /// Stops voting and acknowledging, and goes on as if it had been restarted on a copy of its disk.
+    /// So it takes part again only after a claim, even if it restarts with a mark.
+    pub(super) fn give_up_floor(&mut self, now: Instant) {
+        self.unsettle();
+        self.now = now;
+        self.step_down();
+        self.node.forget_leader();
+        (self.outbox, self.acknowledges) = (Outbox::default(), None);
+        self.roster.give_up_claim();
+        let doubt = if planted::bug("resign-only-in-memory") { Doubt::None } else { Doubt::Copied };
+        self.recovery = Recovery::new(now, doubt, self.recovery.promise, self.last_position());
     }
 
     fn greet(&mut self) {

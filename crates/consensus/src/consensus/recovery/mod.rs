@@ -71,6 +71,8 @@ pub(super) struct Recovery {
     canvass: Option<promises::Canvass>,
     /// What it has promised a peer, which its standing records.
     promise: Option<Promise>,
+    /// When it next tells the seat that this is about.
+    remind_at: Instant,
     detours: detours::Detours,
     resignation: Option<bequests::Resignation>,
     kept: Option<bequests::Kept>,
@@ -106,6 +108,7 @@ impl Recovery {
             canvassed_at: None,
             canvass: None,
             promise,
+            remind_at: now,
             detours: Default::default(),
             resignation: None,
             kept: None,

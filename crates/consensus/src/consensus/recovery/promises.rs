@@ -8,18 +8,18 @@
 //! Each of them also checks the logs against the store that it knows of, since the disk of the replica that asks
 //! may have gone back to before that store was attached.
 //!
-//! No time ends a promise, since its vacancy may lie on a disk that is away. One of two facts does:
+//! Neither time nor any commit ends a promise, since its vacancy may lie on a disk that is away, and come back
+//! at any moment. It ends only once the seat's holder has risen to that vacancy, or above it.
 //!
-//! - The seat's holder has risen to that vacancy, or above it.
-//! - Every seat holds a commit beyond the log of the replica that asked. That one has then spoken since,
-//!   and so has told of any vacancy, and it uses no promise that was made for a shorter log.
+//! So whoever has given a promise keeps telling the seat that it is about. If that seat is there after all, it
+//! makes a claim, which outranks the vacancy wherever that may lie.
 
 use super::{Consensus, Shipped};
 use crate::Seat;
 use crate::entry::{BySeat, Position};
 use crate::message::Body;
 use crate::outbox::After;
-use crate::record::Promise;
+use crate::record::{Doubt, Promise};
 
 /// The promise that a replica asks for, and who has given it.
 #[derive(Clone, Copy)]
@@ -69,9 +69,44 @@ impl Consensus {
     }
 
     pub(crate) fn handle_promise(&mut self, from: Seat, promise: Promise) {
+        if promise.seat == self.config.seat {
+            return self.outrank(promise);
+        }
         if let Some(canvass) = self.recovery.canvass.as_mut().filter(|it| it.promise == promise) {
             canvass.given[usize::from(from)] = true;
         }
+    }
+
+    /// A peer has promised to vacate our own seat. A claim ends that, and is made as soon as it costs nothing.
+    fn outrank(&mut self, promise: Promise) {
+        let mut vacancy = self.roster.holder();
+        vacancy.vacate();
+        if vacancy != promise.vacancy || self.roster.is_superseded() {
+            return;
+        }
+        if self.may_claim_without_floor() {
+            self.claim_seat(None);
+        } else if self.may_give_up_floor() && self.have_all_committed_beyond(promise.asked_at) {
+            // With its old floor, its claim could outrank a twin that has helped with later commits.
+            self.give_up_floor(self.now);
+        }
+    }
+
+    /// The replica that asked may be gone for good, and no floor comes while the promise keeps its seat from being
+    /// vacated. A vacancy has no effect until all four survivors have it, so reports from three of them show that
+    /// ours has had none. A disk without a mark still needs a floor from peers that have heard this claim.
+    fn may_claim_without_floor(&self) -> bool {
+        let (config, rejoin) = (&self.config, &self.recovery.rejoin);
+        let is_silent = |&seat: &Seat| rejoin.recent_report(self.now, config, seat).is_none();
+        rejoin.needs_floor()
+            && rejoin.doubt() == Doubt::None
+            && config.strict
+            && !config.is_vouched_for
+            && config.peers().filter(is_silent).count() <= 1
+    }
+
+    fn have_all_committed_beyond(&self, position: Position) -> bool {
+        self.roster.known().iter().take(self.config.seats.into()).all(|it| it.reached > position)
     }
 
     /// Whether a peer is asking it for a promise, for which it needs to be [told of the store](Self::set_shipped).
@@ -79,8 +114,16 @@ impl Consensus {
         self.recovery.canvassed_at.is_some_and(|at| self.now < at + self.least_silence())
     }
 
-    pub(super) fn drop_ended_promise(&mut self) {
+    /// Drops its promise if that has ended, and otherwise tells the seat that it is about.
+    pub(super) fn tend_promise(&mut self) {
         self.recovery.promise = self.recovery.promise.filter(|&it| !self.has_ended(it));
+        if let Some(promise) = self.recovery.promise
+            && self.now >= self.recovery.remind_at
+            && !self.is_halted()
+        {
+            self.recovery.remind_at = self.now + self.config.heartbeat;
+            self.outbox.send(After::Nothing, promise.seat, Body::Promise(promise));
+        }
     }
 
     fn may_promise(&self, promise: Promise) -> bool {
@@ -91,8 +134,6 @@ impl Consensus {
     }
 
     fn has_ended(&self, promise: Promise) -> bool {
-        let mut seats = self.roster.known().iter().take(self.config.seats.into());
         self.roster.holder_of(promise.seat) >= promise.vacancy
-            || seats.all(|it| it.reached > promise.asked_at)
     }
 }

@@ -530,7 +530,7 @@ impl Rejoin {
         let is_first = self.needs_floor();
         self.stage = Stage::CatchingUp(floor);
         let terms = self.reports().map(|report| report.term);
-        is_first.then(|| terms.fold(self.inheritance.term(), u64::max))
+        is_first.then(|| terms.max().unwrap_or(0))
     }
 
     /// A log that has reached a leader's floor has nothing left of its own, though it may lack the history.
