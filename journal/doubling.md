@@ -14,7 +14,7 @@ A server that hears of the doubled cluster file saves it and starts again. Befor
 
 Look at one half alone. Each of its seats has been a member of the old Raft group until some moment, and has then restarted and lost touch with those that have not. That is an ordinary run of Raft. So both halves have every old commit, terms and indexes go on, and the lineages and other shards' records stay true. A sleeper is merely behind, even by two doublings. An empty disk begins with the founding shard's empty books, and replays the halving.
 
-Each half's first leader logs `Halve` with its `Begin`. It cannot know whether its log has one already, so a second does nothing. Putting it there, and not after the reconciliation, means that a leader which reconciles has halved books. A witness that has not halved answers with the channel that it will inherit.
+Each half's first leader logs `Halve` with its `Begin`. It first applies the log that it has inherited, [to see whether the books would take that](bugs/bug-558-trust-disk-from-before-a-doubling.md). A leader of version 19 does not, so a second `Halve` does nothing. Putting it there, and not after the reconciliation, means that a leader which reconciles has halved books. A witness that has not halved answers with the channel that it will inherit.
 
 ## The pause
 
@@ -22,7 +22,7 @@ The halves may differ in whatever was uncommitted when they were copied. So paus
 
 One round of reports is enough. A shard is drained when its outboxes hold only returns. A payment that comes back is settled only after its return is credited, so once all shards are drained every return has arrived, and `Halve` drops them.
 
-Messages state only commits, and go to every seat, so they need no link. A paused shard never resumes by itself. **While shard 0 has no leader, a pause therefore lasts**, and the other shards serve only reads.
+Messages state only commits, and go to every seat, so they need no link. A shard that has reported itself drained never resumes by itself. **If all have, a pause therefore lasts while shard 0 has no leader**, and the other shards serve only reads. Until then [they can call it off](bugs/bug-498-pause-without-shard-zero.md).
 
 Before anything pauses, every replica checks its trouble, version, memory and disk, and binds its copy's port. The port was an afterthought: a taken one would have kept a new shard down, with no way back.
 

@@ -282,6 +282,7 @@ pub fn idle_follower() -> ReplicaStatus {
         room: None,
         is_reconciled: true,
         resharding: None,
+        predates_doubling: false,
         settings: Default::default(),
         overridden: Vec::new(),
         store: None,

@@ -125,6 +125,11 @@ impl Books {
         self.is_paused() && escrow.all(|it| it.receipt.returned.is_some())
     }
 
+    /// Whether they would take the op that makes them one of so many `shards`.
+    pub fn may_be_halved_to(&self, shards: u16) -> bool {
+        self.is_drained() && self.shards().checked_mul(2) == Some(shards)
+    }
+
     /// On shard 0, while it is paused: the encoded cluster file that a doubling would bring.
     pub fn reshard_plan(&self) -> &[u8] {
         &self.front.resharding.plan

@@ -5,11 +5,13 @@
 //! 3. Each reports once its escrow has drained.
 //! 4. It logs `Double` if all have in time, and otherwise `Resume`. A successor does the same, or finds it done.
 //!
-//! Every later message states only what has committed, so any may be lost, late or repeated. A paused shard
-//! never resumes by itself: it keeps reporting until a replica of shard 0 says that the attempt is over.
+//! Every later message states only what has committed, so any may be lost, late or repeated. A shard that has
+//! reported never resumes by itself: it keeps reporting until it is told that the attempt is over (see `vote`).
 //! A doubling reaches it as the new cluster file, with which its server starts again (see `storage`'s `fork`).
 
 mod asking;
+mod halving;
+mod vote;
 
 use std::{
     collections::BTreeMap,
@@ -20,13 +22,19 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Archive, Books, Op, ReshardAttempt, ReshardStep, ShardId};
+use tollgate_ledger::{Archive, Books, ReshardAttempt, ReshardStep, ShardId};
 use tollgate_shard::{Caller, Leader};
 use tollgate_wire::{
     Cluster, Node, Refusal, Reply, Request, ReshardOrder, Resharding, Settings, Trouble,
 };
 
-use self::asking::{Asking, Preparing};
+pub(crate) use self::halving::{
+    awaits_halving, cannot_halve, halving, longest_log_predates_doubling,
+};
+use self::{
+    asking::{Asking, Preparing},
+    vote::Vote,
+};
 use crate::{Output, local::Local, message::Body};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
@@ -51,8 +59,9 @@ pub(crate) enum Message {
     Answer(u64, Option<String>),
     /// In place of an answer, from a replica that is still preparing.
     Preparing(u64),
+    /// From shard 0, until it has that shard's report.
     Pause(ReshardAttempt),
-    /// From a leader that pauses, to shard 0.
+    /// From a leader that pauses, to shard 0. If that is silent it asks the others too, which version 19 ignores.
     Report(ReshardAttempt, Progress),
     Resume(ReshardAttempt),
 }
@@ -90,7 +99,9 @@ pub(crate) struct Doubling {
     stage: Stage,
     /// When what is unanswered is sent again.
     pub repeat_at: Option<Instant>,
-    reported: Option<Progress>,
+    /// How far it last was, and whether it could say so.
+    reported: Option<(Progress, bool)>,
+    vote: Option<Vote>,
 }
 
 #[derive(Default)]
@@ -156,20 +167,34 @@ impl Doubling {
                 why.into_iter().for_each(|why| self.conclude(own.out, Err(refusal(from, &why))));
             }
             (Message::Pause(attempt), Some(leader), _) if from.shard == 0 => {
-                leader.pause(now, books, attempt, Box::default())
+                if !is_over(books, attempt) {
+                    if !leader.is_pausing() {
+                        tracing::info!("shard 0 has asked for a pause");
+                    }
+                    leader.pause(now, books, attempt, Box::default());
+                    Vote::of(&mut self.vote, attempt, books, now).note_request(now, books);
+                }
             }
-            (Message::Resume(attempt), Some(leader), _) if from.shard == 0 => {
+            (Message::Resume(attempt), Some(leader), _) if own.node.shard != 0 => {
                 leader.end_pause(now, books, ReshardStep::Resume(attempt))
             }
-            (Message::Report(attempt, progress), _, stage) if own.node.shard == 0 => {
-                let latest = books.reshard_attempt();
-                if attempt < latest || (attempt == latest && !books.is_paused()) {
-                    tell(own.out, [from], &Message::Resume(attempt));
-                } else if let Stage::Draining { reports, .. } = stage
-                    && attempt == latest
-                    && progress != Progress::Draining
-                {
-                    reports.insert(from.shard, progress);
+            (Message::Report(attempt, _), ..) if is_over(books, attempt) => {
+                tell(own.out, [from], &Message::Resume(attempt))
+            }
+            // It has missed shard 0's request. It logs the pause only to withdraw, and can then answer.
+            (Message::Report(attempt, _), Some(leader), _) if own.node.shard != 0 => {
+                leader.pause(now, books, attempt, Box::default());
+                Vote::of(&mut self.vote, attempt, books, now);
+            }
+            (Message::Report(attempt, progress), _, Stage::Draining { reports, .. })
+                if attempt == books.reshard_attempt() =>
+            {
+                match progress {
+                    // It may have drained, and wait to be asked for its vote.
+                    Progress::Draining => tell(own.out, [from], &Message::Pause(attempt)),
+                    Progress::Drained(_) | Progress::Unfit(_) => {
+                        reports.insert(from.shard, progress);
+                    }
                 }
             }
             _ => {}
@@ -323,21 +348,41 @@ impl Doubling {
         if let Some(why) = flaw {
             tracing::warn!(why, "calling the doubling off");
             self.stage = Stage::CalledOff(why);
+        } else {
+            tracing::info!("every shard has drained; deciding to double");
         }
     }
 
     fn report_pause(&mut self, own: &mut Local<impl Archive>, fitness: &Fitness, is_due: bool) {
+        let (now, books, seats) = (own.now, own.books, own.cluster().seat_count());
         let leader = own.leader.as_ref().expect("its term goes on");
         if !leader.is_pausing() {
-            (self.repeat_at, self.reported) = (None, None);
-        } else if let Some(attempt) = leader.paused_for(own.books) {
-            let is_logged = attempt == own.books.reshard_attempt();
-            let progress =
-                if is_logged { Self::progress(own, fitness) } else { Progress::Draining };
-            let is_news = self.reported.replace(progress.clone()).as_ref() != Some(&progress);
-            let seats = (0..own.cluster().seat_count()).filter(|_| is_due || is_news);
-            let report = Message::Report(attempt, progress);
-            tell(own.out, seats.map(|seat| Node { shard: 0, seat }), &report);
+            (self.repeat_at, self.reported, self.vote) = (None, None, None);
+        }
+        let Some(attempt) = leader.paused_for(books) else { return };
+        let vote = Vote::of(&mut self.vote, attempt, books, now + PATIENCE);
+        let is_logged = attempt == books.reshard_attempt();
+        let may_withdraw = !vote.may_be_cast || planted::bug("withdraw-after-voting");
+        if vote.is_overdue(now) && is_logged && may_withdraw {
+            tracing::warn!("shard 0 has fallen silent; withdrawing from the doubling");
+            let leader = own.leader.as_mut().expect("its term goes on");
+            return leader.end_pause(now, books, ReshardStep::Resume(attempt));
+        }
+        let replicas = |shard| (0..seats).map(move |seat| Node { shard, seat });
+        if vote.is_overdue(now) && is_logged && is_due {
+            let other = vote.next_to_ask(own.node.shard, books.shards());
+            let question = Message::Report(attempt, Progress::Draining);
+            tell(own.out, other.into_iter().flat_map(replicas), &question);
+        }
+        let progress = if is_logged { Self::progress(own, fitness) } else { Progress::Draining };
+        let state = (progress.clone(), vote.may_be_cast);
+        let is_news = self.reported.replace(state.clone()) != Some(state);
+        let progress = match progress {
+            Progress::Drained(_) if !vote.may_be_cast => Progress::Draining,
+            progress => progress,
+        };
+        if is_due || is_news {
+            tell(own.out, replicas(0), &Message::Report(attempt, progress));
         }
     }
 
@@ -418,21 +463,10 @@ impl Doubling {
 
     /// Answers all who wait, and forgets what it knew of the attempt as a leader.
     pub fn conclude(&mut self, out: &mut Output, result: Result<Reply, Refusal>) {
-        let Doubling { callers, stage, repeat_at, reported, .. } = self;
+        let Doubling { callers, stage, repeat_at, reported, vote, .. } = self;
         callers.drain(..).for_each(|caller| out.answer(caller, result.clone()));
-        (*stage, *repeat_at, *reported) = Default::default();
+        (*stage, *repeat_at, *reported, *vote) = Default::default();
     }
-}
-
-/// Whether the shards have been doubled, and these books are still those from before.
-pub(crate) fn awaits_halving(cluster: &Cluster, books: &Books) -> bool {
-    cluster.doublings > 0 && books.shards() < cluster.shard_count()
-}
-
-/// The op with which a leader then begins. Its log may have one already, and the second does nothing.
-pub(crate) fn halving(cluster: &Cluster, books: &Books, shard: ShardId) -> Option<Op> {
-    let step = ReshardStep::Halve { shard, shards: cluster.shard_count() };
-    awaits_halving(cluster, books).then_some(Op::Reshard(step))
 }
 
 /// How far a replica is in a doubling, for its status.
@@ -447,6 +481,12 @@ pub(crate) fn resharding(
         (leader.is_some_and(Leader::is_pausing), Resharding::Pausing),
     ];
     stages.into_iter().find_map(|(is_there, stage)| is_there.then_some(stage))
+}
+
+/// Whether these books show that the attempt has ended. Its asker has the same number of shards, so it was called off.
+fn is_over(books: &Books, attempt: ReshardAttempt) -> bool {
+    let latest = books.reshard_attempt();
+    attempt < latest || (attempt == latest && !books.is_paused())
 }
 
 fn tell(out: &mut Output, to: impl IntoIterator<Item = Node>, message: &Message) {

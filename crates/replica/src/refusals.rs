@@ -31,9 +31,26 @@ impl Refusals {
         Some(own)
     }
 
-    /// Says whether most of so many `seats` have now refused the same entry.
+    /// Says whether most of so many `seats` have now refused the same entry, and its own books have not.
     pub fn hear(&mut self, from: Seat, at: Position, seats: u8) -> bool {
         self.peers[usize::from(from)] = Some(at);
-        self.peers.iter().filter(|&&it| it == Some(at)).count() > usize::from(seats / 2)
+        let refusing = self.peers.iter().filter(|&&it| it == Some(at)).count();
+        refusing > usize::from(seats / 2) && self.own != Some(at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 558. Its books are no different from theirs, and may be the last copy.
+    #[test]
+    fn a_leader_that_has_refused_the_entry_too_has_not_diverged() {
+        let at = Position { term: 2, index: 7, nonce: 1 };
+        for own in [None, Some(at)] {
+            let mut refusals = Refusals { own, ..Refusals::default() };
+            assert!(!refusals.hear(1, at, 3));
+            assert_eq!(refusals.hear(2, at, 3), own.is_none());
+        }
     }
 }

@@ -298,6 +298,7 @@ impl EventLoop {
             self.store.vouch_for_all()?;
         }
         let mut nodes = Vec::from_iter(self.host.replicas().map(Replica::node));
+        let mut undoubled = None;
         nodes.retain(|node| {
             let replica = self.host.replica_mut(*node).expect("it is running");
             match order {
@@ -306,12 +307,16 @@ impl EventLoop {
                     true
                 }
                 Order::Lost(_) => false,
-                Order::Override(named) => {
-                    (named.is_empty() || named.contains(node)) && replica.trust_disk()
+                Order::Override(named) if !named.is_empty() && !named.contains(node) => false,
+                Order::Override(_) if replica.would_trust_undoubled_disk() => {
+                    undoubled.get_or_insert(*node);
+                    false
                 }
+                Order::Override(_) => replica.trust_disk(),
             }
         });
-        Ok(Answer::Reached(nodes))
+        let refusal = undoubled.map(|node| lost::refuse_undoubled_disk(self.host.cluster(), node));
+        Ok(refusal.unwrap_or(Answer::Reached(nodes)))
     }
 
     fn receive(&mut self, now: Instant) -> Result<()> {

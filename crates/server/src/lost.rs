@@ -1,4 +1,4 @@
-//! Carrying out `tollgate lost`, and putting the replicas' objections into words.
+//! Carrying out `tollgate lost`, and putting the replicas' objections to that and to `trust-disk` into words.
 
 use tollgate_consensus::Objection;
 use tollgate_host::Host;
@@ -27,10 +27,25 @@ pub fn declare(host: &mut Host<DiskArchive>, machines: &[String], is_loading: bo
     objections.into_iter().fold(Answer::Reached(reached), Answer::and)
 }
 
+/// The answer to `trust-disk` for a replica that knows of no disk from after the last doubling.
+pub fn refuse_undoubled_disk(cluster: &Cluster, node: Node) -> Answer {
+    let why = format!(
+        "replica {node} was not trusted, since its disk and those of the peers that it hears are \
+         empty or from before a doubling of the shards, and cannot serve the doubled cluster; start \
+         a machine with a later disk and run this again, restore a backup, or see \"A disk from \
+         before a doubling\" in docs/disks.md"
+    );
+    not_yet(cluster, why)
+}
+
+/// Survivors that have just started need two election timeouts to call a seat silent.
+fn not_yet(cluster: &Cluster, why: String) -> Answer {
+    Answer::NotYet(2 * cluster.settings.election_timeout_ms + START_MS, why)
+}
+
 fn explain(cluster: &Cluster, Node { shard, .. }: Node, objection: Objection) -> Option<Answer> {
     let machine = |seat| cluster.placement(Node { shard, seat }).map(|it| &it.machine);
-    // Survivors that have just started need two election timeouts to call a seat silent.
-    let not_yet = |why| Answer::NotYet(2 * cluster.settings.election_timeout_ms + START_MS, why);
+    let not_yet = |why| not_yet(cluster, why);
     Some(match objection {
         Objection::NotWaiting => return None,
         Objection::Heard(seat) => not_yet(format!(

@@ -71,6 +71,9 @@ pub struct ReplicaStatus {
     /// Where it is in a doubling of the shards, if one is under way.
     #[serde(default)]
     pub resharding: Option<crate::Resharding>,
+    /// Whether it has the trouble [`PredatesDoubling`](Trouble::PredatesDoubling).
+    #[serde(default)]
+    pub predates_doubling: bool,
     /// What only a leader knows.
     pub leader: Option<LeaderStatus>,
     /// How far the object store lags, if it leads and has one.
@@ -81,9 +84,11 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
-    /// Its [trouble](Self::trouble), or the lack of room that is behind it.
+    /// Its [trouble](Self::trouble), or the cause behind it that version 19 could not read there.
     pub fn worst_trouble(&self) -> Option<Trouble> {
-        self.room.and_then(|it| it.lack).map(Trouble::NoRoom).or_else(|| self.trouble.clone())
+        let no_room = self.room.and_then(|it| it.lack).map(Trouble::NoRoom);
+        let too_old = self.predates_doubling.then_some(Trouble::PredatesDoubling);
+        no_room.or(too_old).or_else(|| self.trouble.clone())
     }
 
     /// Whether it has rejoined and earned its mark, so that its shard can count on it after a restart too.

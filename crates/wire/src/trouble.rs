@@ -80,6 +80,9 @@ pub enum Trouble {
     /// It needs a copy of its shard, for which its server has no room. Version 19 cannot read this, so it
     /// travels as [`RoomStatus::lack`](crate::RoomStatus::lack).
     NoRoom(crate::Lack),
+    /// The shards have been doubled, and its shard has no disk that knows of that. Version 19 cannot read this, so
+    /// it travels as [`ReplicaStatus::predates_doubling`](crate::ReplicaStatus::predates_doubling).
+    PredatesDoubling,
 }
 
 /// Why a disk is doubted.
@@ -107,6 +110,7 @@ impl Trouble {
             Self::Refused => "refused",
             Self::DiskFull => "disk_full",
             Self::NoRoom(_) => "no_room",
+            Self::PredatesDoubling => "predates_doubling",
             Self::NoMajority { .. } => "no_majority",
             Self::Grace { .. } => "grace",
             Self::Strict { .. } => "strict",
@@ -151,6 +155,10 @@ impl Trouble {
             Self::NoRoom(_) => {
                 "Give its machine that room, and the copy goes on by itself. Or give the seat to \
                  another machine with `tollgate move`."
+            }
+            Self::PredatesDoubling => {
+                "Bring back a disk from after `tollgate reshard`, or restore a backup. If there is \
+                 neither, keep this disk, and see \"A disk from before a doubling\" in docs/disks.md."
             }
             Self::Refused => "Ask with the root token, which even an empty replica knows.",
             Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
@@ -330,6 +338,11 @@ impl fmt::Display for Trouble {
                 return write!(f, "It cannot copy its shard, since its machine needs {lack}.");
             }
             Self::DiskFull => ("Its disk is full.", &[]),
+            Self::PredatesDoubling => (
+                "Its shard's disks are empty or from before the shards were doubled, and cannot \
+                 serve the doubled cluster.",
+                &[],
+            ),
             Self::ArchiveBehind => ("Its archive does not keep up with its events.", &[]),
             Self::SlowSnapshot { ms } => {
                 return write!(f, "It has been saving one snapshot for {ms} ms.");

@@ -497,6 +497,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
     let status = |leadership, leader| {
         Reply::Status(Box::new(ReplicaStatus {
             resharding: None,
+            predates_doubling: false,
             versions: Default::default(),
             trouble: None,
             silent: Vec::new(),

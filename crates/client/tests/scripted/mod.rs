@@ -80,6 +80,7 @@ pub fn cluster(shards: &[&[u16]]) -> Cluster {
 pub fn status(leader: LeaderStatus) -> ReplicaStatus {
     ReplicaStatus {
         resharding: None,
+        predates_doubling: false,
         versions: Default::default(),
         trouble: None,
         silent: Vec::new(),

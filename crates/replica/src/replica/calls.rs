@@ -372,6 +372,7 @@ impl<A: Archive> Replica<A> {
                 forgotten: books.horizon().forgotten(),
             }),
             is_reconciled: self.consensus.would_outlast_a_restart(),
+            predates_doubling: self.predates_doubling(),
             resharding: doubling::resharding(self.cluster(), books, self.leader.as_ref()),
             leader: leader.map(|leader| LeaderStatus {
                 links_relayed: self.routes.relayed().collect(),
@@ -414,6 +415,19 @@ impl<A: Archive> Replica<A> {
                 Some(self.recovery.name_awaited_shards(trouble, self.cluster(), &self.consensus))
             }
         }
+    }
+
+    /// Whether every disk of its shard is known to be from before a doubling.
+    pub(super) fn predates_doubling(&self) -> bool {
+        let is_hopeless = || self.trouble() == Some(Trouble::DoubtedMajority);
+        self.leads_unhalvable_books() || (self.would_trust_undoubled_disk() && is_hopeless())
+    }
+
+    /// Whether the [override](Self::trust_disk) would have its shard go on from before a doubling, which it cannot.
+    pub fn would_trust_undoubled_disk(&self) -> bool {
+        let books = (self.applied, self.books());
+        doubling::longest_log_predates_doubling(self.cluster(), books, &self.consensus)
+            && !self.is_joiner()
     }
 
     /// The word of a mark, or of an operator, that its disk has not gone back in time. Either may be
