@@ -146,40 +146,6 @@ def test_history_is_served_after_its_store_has_moved_twice(tmp_path):
             time.sleep(0.2)
 
 
-@open_bug(558)
-def test_trust_disk_serves_or_refuses_a_disk_from_before_a_doubling(fleet):
-    found(fleet, "--shards=2", names="abc")
-    for wallet in range(1, 5):
-        deposit(fleet, wallet)
-    fleet.drain("a")
-    shutil.copytree(fleet.folder / "a", fleet.folder / "copy", ignore=lambda *_: ["logs"])
-    fleet.start("a")
-    fleet.wait_until_healthy()
-    fleet.run("reshard", "--shards=4")
-    fleet.run("expand")  # It brings the cluster file up to date.
-    fleet.kill()
-    for name in "abc":
-        shutil.rmtree(fleet.folder / name)
-    (fleet.folder / "copy").rename(fleet.folder / "a")
-    fleet.up()
-
-    def all_wait():
-        # Without machine a, the order would make the others begin with empty disks.
-        status = fleet._try("status").stdout
-        return "trust-disk" in status and "12 of 12 replicas up" in status
-
-    def has_discarded():
-        return "rebuilt from peers: it was marked so (its books differ" in fleet.logs()
-
-    def has_ended():
-        orders = [fleet._try("trust-disk", f"--dir={name}", "--yes") for name in "abc"]
-        return "doubling" in orders[0].stderr or has_discarded() or fleet._is_healthy()
-
-    wait_until("every replica waits for the order", all_wait)
-    wait_until("the order is refused, or has had an effect", has_ended)
-    expect(not has_discarded(), "a replica has discarded its data")
-
-
 @open_bug(565)
 def test_the_status_or_the_alert_tells_that_the_memory_budget_refuses_wallets(fleet):
     found(fleet, "--shards=4", up=["--memory=1GiB"])

@@ -352,32 +352,46 @@ def test_a_doubling_can_follow_a_recovery_at_once(story, tmp_path):
         assert "has 4 shards" in restored.run(BINARY, "reshard")
 
 
-@pytest.fixture(scope="module")
-def stranded():
-    """Shard 0 loses its majority in a pause, which lasts since shard 1's leader cannot commit."""
+@contextmanager
+def held_in_a_pause():
+    """A cluster whose pause lasts, since shard 1's leader cannot commit. It has a way to pay on that shard."""
     # Shard 0 waits for one election timeout, and until then no follower misses that leader.
     flags = ("--shards=2", "--replicas=3", "--machines=6", "--set=election_timeout_ms=10000")
-    with dev_cluster(*flags) as dev, dev.client() as ledger:
+    with dev_cluster(*flags) as dev:
         payer, payee = dev.wallet(1, funds=1), dev.wallet(1)
+        body = {"key": new_key(), "from": payer, "to": payee, "amount": 1, "tier": "fast"}
+        dev.pay = lambda: httpx.post(f"{dev.url}/v1/transfers", json=body, timeout=PATIENCE_S)
+        dev.logs = lambda: "".join(it.read_text() for it in dev.dir.rglob("server-*.log"))
         dev.wait_until_whole()
         dev.fault("isolate-leader", 1)
-        logs = lambda: "".join(it.read_text() for it in dev.dir.rglob("server-*.log"))  # noqa: E731
         with running(dev, "reshard") as command:
-            until(lambda: "pausing for a doubling" in logs() or command.poll() is not None)
-            # Shard 1 has yet to hear of it, and the status tells only if the cluster is unhealthy.
-            dev.fault("wipe-follower", 0)
-            until(lambda: any(it["code"] == "paused" for it in ledger.status()["advice"]))
-            dev.fault("lose-majority", 0)
-        if "calling the doubling off" in logs() or "are being doubled" in logs():
+            until(lambda: "pausing for a doubling" in dev.logs() or command.poll() is not None)
+            yield dev
+
+
+def lose_shard_0_in_a_pause(has_voted):
+    with held_in_a_pause() as dev, dev.client() as ledger:
+        # Shard 1 has yet to hear of it, and the status tells only if the cluster is unhealthy.
+        dev.fault("wipe-follower", 0)
+        until(lambda: any(it["code"] == "paused" for it in ledger.status()["advice"]))
+        if has_voted:
+            dev.fault("isolate-leader", 0)
+            dev.fault("heal", 1)
+            until(lambda: "every shard has drained" in dev.logs())
+        dev.fault("lose-majority", 0)
+        if "calling the doubling off" in dev.logs() or "are being doubled" in dev.logs():
             raise RuntimeError("shard 0 has ended the pause before it was killed")
         dev.fault("heal", 1)
         time.sleep(4)
-        body = {"key": new_key(), "from": payer, "to": payee, "amount": 1, "tier": "fast"}
-        pay = lambda: httpx.post(f"{dev.url}/v1/transfers", json=body, timeout=PATIENCE_S)  # noqa: E731
-        it = SimpleNamespace(answer=pay(), advice=ledger.status()["advice"])
+        it = SimpleNamespace(answer=dev.pay(), advice=ledger.status()["advice"])
         dev.fault("heal", 0)
-        until(lambda: pay().is_success)
+        until(lambda: dev.pay().is_success)
         return it
+
+
+@pytest.fixture(scope="module")
+def stranded():
+    return lose_shard_0_in_a_pause(has_voted=True)
 
 
 def test_the_status_names_the_shards_that_wait_in_a_pause(stranded):
@@ -385,6 +399,26 @@ def test_the_status_names_the_shards_that_wait_in_a_pause(stranded):
     assert [it["subject"] for it in paused["findings"]] == ["Shard 1"]
 
 
+def test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause():
+    assert lose_shard_0_in_a_pause(has_voted=False).answer.is_success
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 498")
-def test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause(stranded):
+def test_even_if_they_have_all_voted_for_the_doubling(stranded):
     assert stranded.answer.is_success
+
+
+@pytest.mark.parametrize("families", [2, 4])
+def test_a_change_of_families_waits_for_the_end_of_a_pause(families):
+    with held_in_a_pause() as dev, dev.client() as ledger:
+        until(lambda: "has asked for a pause" in dev.logs())
+        with running(dev, "set", f"families={families}") as command:
+            time.sleep(1)
+            assert command.poll() is None
+            dev.fault("heal", 1)
+            command.wait(PATIENCE_S)
+        until(lambda: len(ledger.status()["shards"]) == 4)
+        reports = map(json.loads, dev.run(BINARY, "set", "--json").splitlines())
+        [in_force] = [it for it in reports if it["name"] == "families"]
+        # Four shards do not divide two families.
+        assert (command.returncode == 0) == (in_force["value"] == str(families)) == (families == 4)
