@@ -686,7 +686,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [495](bugs/bug-495-move-unheard-without-leaders.md) | After a power cut, a shard never heard that its seat had moved |
 | [496](bugs/bug-496-fork-among-forgotten-events.md) | A doubling ended streams that had caught up |
 | [497](bugs/bug-497-narrowed-cursor-repeats.md) | A cursor that was narrowed to a wallet repeated inherited events |
-| [498](bugs/bug-498-pause-without-shard-zero.md) | A doubling's pause lasts while shard 0 has no majority (open) |
+| [498](bugs/bug-498-pause-without-shard-zero.md) | A doubling's pause lasts while shard 0 has no majority (fixed in part) |
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
@@ -709,7 +709,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [523](bugs/bug-523-taken-folder-on-xfs.md) | On XFS, a replica that had to drop a copy crashed for ever |
 | [524](bugs/bug-524-cluster-file-from-before-a-doubling.md) | A cluster file from before a doubling broke incremental backups |
 | [525](bugs/bug-525-a-copied-store-counted-twice.md) | The guide's trial balance counted rows twice in a copied store |
-| [526](bugs/bug-526-holder-that-could-not-resign.md) | A holder that has rejoined while a peer was away cannot resign (open) |
+| [526](bugs/bug-526-holder-that-could-not-resign.md) | A holder that has rejoined while a peer was away could not resign |
 | [527](bugs/bug-527-repeat-forgotten-with-the-horizon.md) | A payroll was paid again under a second name |
 | [528](bugs/bug-528-amendment-of-no-run.md) | An amendment of no run paid its file as new |
 | [529](bugs/bug-529-debit-called-paid.md) | A payroll called a row paid that then came back |
@@ -742,7 +742,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [555](bugs/bug-555-damaged-history-fills-the-disk.md) | One flipped bit filled a disk that was 75% full |
 | [556](bugs/bug-556-doubling-of-linked-or-mounted-folders.md) | A doubling stopped every server, or gave two halves one history |
 | [557](bugs/bug-557-doubling-of-many-shards-deposes-leaders.md) | `reshard` of 256 shards deposed leaders, and refused itself |
-| [558](bugs/bug-558-trust-disk-from-before-a-doubling.md) | `trust-disk` never serves from a disk from before a doubling (open) |
+| [558](bugs/bug-558-trust-disk-from-before-a-doubling.md) | `trust-disk` discarded a disk from before a doubling |
 | [559](bugs/bug-559-void-beside-a-group.md) | A void that raced a group was never answered |
 | [560](bugs/bug-560-fixed-times-fail-at-size.md) | Fixed times fail at size |
 | [561](bugs/bug-561-busy-wallet-waited-for-ever.md) | A busy wallet could not be swept or charged back |

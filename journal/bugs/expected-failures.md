@@ -35,10 +35,9 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Only the leader checks that a capture came in time](../../docs/operations.md#what-a-machine-needs) | a requirement, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#a-healthy-shard-refuses-a-move) | no fix, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_most_others_are_away` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
-| [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause` |
+| [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_even_if_they_have_all_voted_for_the_doubling` |
+| [A promise outlasts the machine that asked for it](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 473](bug-473-two-vacancies.md) | `even_if_that_seat_has_kept_its_mark` |
 | [Reports about a store mislead](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 548](bug-548-reports-about-a-store-mislead.md) | `test_set_does_not_name_a_store_that_was_given_up`, `test_the_status_does_not_deny_the_store_while_no_shard_has_a_leader`, `test_a_wrong_clock_is_not_blamed_on_the_credentials` |
 | [History that a store has is not served](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 549](bug-549-earlier-store-is-not-read.md) | `test_history_is_served_after_its_store_has_moved_twice` |
-| [`trust-disk` discards a disk from before a doubling](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 558](bug-558-trust-disk-from-before-a-doubling.md) | `test_trust_disk_serves_or_refuses_a_disk_from_before_a_doubling` |
 | [No alert at the memory budget](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 565](bug-565-no-alert-at-the-memory-budget.md) | `test_the_status_or_the_alert_tells_that_the_memory_budget_refuses_wallets` |
 | [Some advice is wrong](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 566](bug-566-wrong-advice.md) | `test_the_status_advises_replacing_a_machine_that_was_declared_lost` |
-| [Faults strike during a move](../../docs/known-issues.md#faults-strike-during-a-move) | open, [bug 526](bug-526-holder-that-could-not-resign.md) | `an_heir_can_resign_in_its_turn` |
