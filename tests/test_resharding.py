@@ -354,7 +354,7 @@ def test_a_doubling_can_follow_a_recovery_at_once(story, tmp_path):
 
 @contextmanager
 def held_in_a_pause():
-    """A cluster whose pause lasts, since shard 1's leader cannot commit. It has a way to pay on that shard."""
+    """A cluster whose pause lasts, since shard 1's leader cannot commit. `pay` goes there."""
     # Shard 0 waits for one election timeout, and until then no follower misses that leader.
     flags = ("--shards=2", "--replicas=3", "--machines=6", "--set=election_timeout_ms=10000")
     with dev_cluster(*flags) as dev:

@@ -1,4 +1,4 @@
-"""Every disk is lost after a doubling, and one machine gets back a copy from before it (bug 558)."""
+"""Every disk is lost after a doubling, and only a copy from before it is left (bug 558)."""
 
 import shutil
 
@@ -52,7 +52,7 @@ def test_trust_disk_refuses_that_copy_and_it_serves_the_cluster_from_before(tmp_
         wait_until("the status names the cause", lambda: status_has(too_old, "12 of 12 replicas"))
         assert "before a doubling" in fleet.refusal(1, "trust-disk", "--dir=a", "--yes")
 
-        # The empty disks cannot tell what the longest log holds, so they take the order and elect leaders.
+        # The empty disks cannot tell what the longest log holds, so they take the order.
         def have_elected():
             for name in "bc":
                 fleet._try("trust-disk", f"--dir={name}", "--yes")
