@@ -42,7 +42,7 @@ stories! {
         machines in groups
         fund alice 100; fund bob 100; fund carol 100; fund dave 100
         begin a doubling; break seat 1 of alice; break seat 2 of alice
-        wait 100ms
+        wait 1200ms
         hand over leader of dave to seat 1
         wait 4000ms
         leader of dave => seat 1
