@@ -166,14 +166,14 @@ impl Doubling {
                 asking.unheard.remove(&from);
                 why.into_iter().for_each(|why| self.conclude(own.out, Err(refusal(from, &why))));
             }
-            (Message::Pause(attempt), Some(leader), _) if from.shard == 0 => {
-                if !is_over(books, attempt) {
-                    if !leader.is_pausing() {
-                        tracing::info!("shard 0 has asked for a pause");
-                    }
-                    leader.pause(now, books, attempt, Box::default());
-                    Vote::of(&mut self.vote, attempt, books, now).note_request(now, books);
+            (Message::Pause(attempt), Some(leader), _)
+                if from.shard == 0 && !is_over(books, attempt) =>
+            {
+                if !leader.is_pausing() {
+                    tracing::info!("shard 0 has asked for a pause");
                 }
+                leader.pause(now, books, attempt, Box::default());
+                Vote::of(&mut self.vote, attempt, books, now).note_request(now, books);
             }
             (Message::Resume(attempt), Some(leader), _) if own.node.shard != 0 => {
                 leader.end_pause(now, books, ReshardStep::Resume(attempt))
