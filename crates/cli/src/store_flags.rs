@@ -11,7 +11,7 @@ use tollgate_store::{Choice, Key, Source, Url};
 use tollgate_wire::{Cluster, Settings, StoreStatus, StoreTarget};
 
 use crate::{
-    output::{note, rfc3339, warn},
+    output::{note, printable, rfc3339, warn},
     period::unix_ms,
 };
 
@@ -96,6 +96,16 @@ impl SourceFlags {
         let source = Source::open(url, Choice { key, cluster, branches: self.branch.clone() })?;
         if source.has_other_key {
             warn("the store also has this cluster under another key, and that copy may be newer");
+        }
+        if let Some((at_ms, next)) = source.successor() {
+            let fate = match Url::recorded(&next) {
+                Ok(next) => format!("Later payments are in {}", printable(&next.root())),
+                Err(_) => "It has nothing later".into(),
+            };
+            warn(format_args!(
+                "the cluster stopped shipping to this store at {}. {fate}",
+                rfc3339(at_ms)
+            ));
         }
         Ok(source)
     }

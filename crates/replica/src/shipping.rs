@@ -2,6 +2,7 @@
 
 use tollgate_consensus::Entry;
 use tollgate_ledger::{Batch, Books, Op};
+use tollgate_shard::Shelving;
 use tollgate_wire::{Cluster, StoreStatus, StoreTarget};
 
 use crate::LogTail;
@@ -11,15 +12,25 @@ pub(crate) struct Shipping {
     pub tail: LogTail,
     /// What its server has last said of the store.
     pub reported: Option<StoreStatus>,
+    /// Why its server cannot read how far the store has the log, while it needs to know.
+    pub unread_log: Option<String>,
 }
 
 impl Shipping {
-    /// Its server may not have looked yet since it began to lead, or since the store was attached.
-    pub fn status(&self, StoreTarget { url, public_key, id }: StoreTarget) -> StoreStatus {
+    /// Its server may not have looked yet since it began to lead, or since the store was attached. And the store may
+    /// have lagged under an earlier leader.
+    pub fn status(&self, target: StoreTarget, books: &Books, shelving: &Shelving) -> StoreStatus {
+        let StoreTarget { url, public_key, id } = target;
         let is_same =
             |it: &StoreStatus| (&it.url, &it.public_key, &it.id) == (&url, &public_key, &id);
         let known = self.reported.clone().filter(is_same);
-        known.unwrap_or(StoreStatus { url, public_key, id, ..StoreStatus::default() })
+        let status = known.unwrap_or(StoreStatus { url, public_key, id, ..StoreStatus::default() });
+        let recorded_ms = match books.store_lags_from_ms() {
+            0 => 0,
+            from_ms => shelving.wall_ms.saturating_sub(from_ms),
+        };
+        let error = status.error.or_else(|| shelving.error.clone());
+        StoreStatus { lag_ms: status.lag_ms.max(recorded_ms), error, ..status }
     }
 }
 

@@ -259,8 +259,9 @@ impl Leader {
         &mut self.commons.shelving
     }
 
-    pub fn shelf_error(&self) -> Option<&String> {
-        self.commons.shelving.error.as_ref()
+    /// What its server has last told it of the store.
+    pub fn shelving_news(&self) -> &Shelving {
+        &self.commons.shelving
     }
 
     pub fn term(&self) -> Term {
@@ -1127,6 +1128,9 @@ impl Leader {
         // Only one half of a doubling might commit a step of the pause, and the other would store its events again.
         if let Some(step) = self.commons.shelving.step.take().filter(|_| !self.is_pausing()) {
             self.commons.proposer.extend([Op::Shelf(step.into())]);
+        }
+        if let Some(from_ms) = self.commons.shelving.lags_from_ms.take() {
+            self.commons.proposer.extend([Op::StoreLag(from_ms)]);
         }
         if self.commons.proposer.poll_strain(now) {
             self.commons.peers.share_strain(now, self.commons.proposer.strain().is_some());

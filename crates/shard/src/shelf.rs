@@ -50,6 +50,10 @@ pub struct Shelving {
     pub wall_ms: u64,
     /// Why the shelf has failed to grow, until it grows.
     pub error: Option<String>,
+    /// Why an earlier store, which may have some of the shelf, cannot be read.
+    pub unread: Option<String>,
+    /// The leader takes this at its next tick, and logs it as an [`Op::StoreLag`](tollgate_ledger::Op::StoreLag).
+    pub lags_from_ms: Option<u64>,
 }
 
 /// Whether only the shelf can answer `query`, which is about the events of a range or of a wallet.

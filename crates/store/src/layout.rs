@@ -9,7 +9,7 @@
 //!
 //! After a doubling, each half begins a folder, which goes on from its parent's. Nothing is copied.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
@@ -160,6 +160,11 @@ impl LogName {
         format!("log/{}/{:06}/{number:09}", writer.name(), number / LOGS_PER_FOLDER)
     }
 
+    pub fn hash(self) -> u64 {
+        let hash = blake3::hash(self.path().as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
+    }
+
     /// Another of the same writer.
     pub fn at(self, number: u64) -> Self {
         Self { number, ..self }
@@ -189,6 +194,9 @@ pub struct LogHeader {
     /// In a writer's first object: the terms and nonces of the last leaders before it. `fc1cbfc0` does not write them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_leaders: Vec<(u64, Nonce)>,
+    /// In the last objects before a cluster has left this store: the URL of the next, which is empty after `detach`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<String>,
     pub footing: Footing,
 }
 
@@ -209,7 +217,13 @@ pub struct Footing {
     /// How much log there is since the last base.
     pub objects: u64,
     pub bytes: u64,
+    /// Where the latest earlier writers end. A restore compares those, and their objects may have been archived.
+    #[serde(default, skip_serializing_if = "Ends::is_empty")]
+    pub ends: Ends,
 }
+
+/// The index of the last entry in some objects of the log, by [their names](LogName::hash).
+pub type Ends = BTreeMap<u64, u64>;
 
 /// Books that are whole in the store, as are all events that they remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

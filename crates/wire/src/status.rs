@@ -79,6 +79,12 @@ pub struct ReplicaStatus {
     /// How far the object store lags, if it leads and has one.
     #[serde(default)]
     pub store: Option<crate::StoreStatus>,
+    /// Why an earlier store that has some of its history cannot be read, if it leads.
+    #[serde(default)]
+    pub unread_history: Option<String>,
+    /// Why it cannot read the end of its shard's log in the store, if `lost_after_ms` needs that.
+    #[serde(default)]
+    pub unread_log: Option<String>,
     /// Since it started.
     pub counters: Counters,
 }

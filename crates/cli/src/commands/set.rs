@@ -7,7 +7,7 @@ use serde_json::json;
 use tollgate_client::Error;
 use tollgate_ledger::ShardId;
 use tollgate_local::Remote;
-use tollgate_wire::{Refusal, Reply, Request, Settings};
+use tollgate_wire::{Refusal, Reply, Request, Settings, StoreTarget};
 
 use crate::{
     exit::Exit,
@@ -59,7 +59,7 @@ pub async fn run(Args { values, reset, format, remote }: Args) -> Result<Exit> {
     let mut is_split = false;
     for (name, values) in in_force(&statuses) {
         if changes.is_empty() || changes.iter().any(|(changed, _)| *changed == name) {
-            is_split |= values.len() > 1 && values.keys().any(|&(_, overridden)| overridden);
+            is_split |= values.len() > 1 && values.keys().any(|&(_, source)| source != FILE);
             print(&name, values, format);
         }
     }
@@ -80,8 +80,10 @@ fn check_all(replies: &[Result<Reply, Error>]) -> Result<()> {
     }
 }
 
-/// The shards on which a setting has each value, and whether `set` gave it that value.
-type Values = BTreeMap<(String, bool), Vec<ShardId>>;
+/// The shards on which a setting has each value, and where that value is from.
+type Values = BTreeMap<(String, &'static str), Vec<ShardId>>;
+
+const FILE: &str = "cluster file";
 
 /// What the leaders go by, for each setting.
 fn in_force(statuses: &[Result<Reply, Error>]) -> BTreeMap<String, Values> {
@@ -90,9 +92,26 @@ fn in_force(statuses: &[Result<Reply, Error>]) -> BTreeMap<String, Values> {
         let Ok(Reply::Status(status)) = reply else { continue };
         let window = Some(status.settings.window(statuses.len() as u16));
         let families = Some(status.settings.families(statuses.len() as u16).count());
-        for (name, value) in (Settings { window, families, ..status.settings.clone() }).values() {
-            let key = (value, status.overridden.contains(&name));
-            all.entry(name).or_default().entry(key).or_default().push(status.node.shard);
+        // `store attach` and `store detach` override the cluster file too.
+        let store = status.store.clone().map(|it| StoreTarget {
+            url: it.url,
+            public_key: it.public_key,
+            id: it.id,
+        });
+        let is_attached = store != status.settings.store;
+        for (name, value) in
+            (Settings { window, families, store, ..status.settings.clone() }).values()
+        {
+            let source = match () {
+                () if status.overridden.contains(&name) => "tollgate set",
+                () if is_attached && name.starts_with("store.") => "tollgate store attach",
+                () => FILE,
+            };
+            all.entry(name)
+                .or_default()
+                .entry((value, source))
+                .or_default()
+                .push(status.node.shard);
         }
     }
     all
@@ -100,8 +119,7 @@ fn in_force(statuses: &[Result<Reply, Error>]) -> BTreeMap<String, Values> {
 
 fn print(name: &str, values: Values, format: Format) {
     let is_uniform = values.len() == 1;
-    for ((value, overridden), shards) in values {
-        let source = if overridden { "tollgate set" } else { "cluster file" };
+    for ((value, source), shards) in values {
         let only = match is_uniform {
             true => String::new(),
             false => format!("  {YELLOW}only on shards {shards:?}{YELLOW:#}"),

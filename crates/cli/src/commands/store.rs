@@ -258,10 +258,15 @@ impl Report {
             Some(url) => {
                 format!("{style}{verdict}{style:#}: {} lags by {} ms", printable(url), self.lag_ms)
             }
-            None if is_attached => {
+            None if self.shards.iter().all(|it| !it.has_leader) => {
+                "Only leaders know of the store, and no shard has one. `tollgate status` says why."
+                    .into()
+            }
+            None if self.shards.iter().any(|it| it.copy.is_some()) => {
                 "The shards name no one store and key. `tollgate store attach URL` gives them one."
                     .into()
             }
+            None if is_attached => "No shard that has a leader has a store.".into(),
             None => "No store is attached. `tollgate store attach URL` begins a continuous backup."
                 .into(),
         });

@@ -504,6 +504,8 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             settings: Default::default(),
             overridden: Vec::new(),
             store: None,
+            unread_history: None,
+            unread_log: None,
             node: Node { shard: 0, seat: 0 },
             role: Role::Follower,
             leadership,

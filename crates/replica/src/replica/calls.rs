@@ -378,11 +378,11 @@ impl<A: Archive> Replica<A> {
                 links_relayed: self.routes.relayed().collect(),
                 ..leader.status(now, books)
             }),
-            store: leader.and_then(|leader| {
-                let mut status = self.shipping.status(self.store()?);
-                status.error = status.error.or_else(|| leader.shelf_error().cloned());
-                Some(status)
+            store: leader.and_then(|it| {
+                Some(self.shipping.status(self.store()?, books, it.shelving_news()))
             }),
+            unread_history: leader.and_then(|it| it.shelving_news().unread.clone()),
+            unread_log: self.shipping.unread_log.clone(),
             settings: self.settings(),
             forks: books.forks().iter().map(|it| (it.shards, it.into())).collect(),
             overridden: books.overrides().keys().cloned().collect(),

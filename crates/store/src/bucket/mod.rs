@@ -1,7 +1,7 @@
 //! The few calls that are made of a store. Each names its object if it fails.
 //!
 //! A call says that an object is absent only if the store has said so, and any other outcome is an error. A call
-//! fails after a time without progress, however long the whole of it takes.
+//! fails after a time without progress, however long the whole of it takes, unless its caller sets a deadline.
 
 #[cfg(test)]
 pub mod fake;
@@ -24,6 +24,7 @@ use std::{
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
+use tokio::time::timeout;
 use tollgate_wire::StoreTarget;
 
 pub use self::url::Url;
@@ -48,6 +49,8 @@ pub struct Bucket {
     /// The folders whose objects it shows beside its own, nearest first. Nothing is written there.
     inherited: Vec<String>,
     patience: Duration,
+    /// The most that a call may take, although it makes progress.
+    deadline: Option<Duration>,
     /// Its calls end once this is gone.
     owner: Option<Weak<()>>,
 }
@@ -62,6 +65,7 @@ impl Bucket {
             folder: String::new(),
             inherited: Vec::new(),
             patience: PATIENCE,
+            deadline: None,
             owner: None,
         })
     }
@@ -97,6 +101,11 @@ impl Bucket {
     /// The same folder, where each call may be silent for this long.
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
+    }
+
+    /// The same folder, where each call must end in this time. It is for a caller that can do without the answer.
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Self { deadline: Some(deadline), ..self.with_patience(deadline * 4 / 5) }
     }
 
     /// An object's name from the store's URL on.
@@ -193,7 +202,13 @@ impl Bucket {
     ) -> Result<T> {
         // Some names come from the store itself.
         ensure!(name.split('/').all(|it| it != ".."), "/{name} is outside the store");
-        let result = self.worker.call(self.patience, self.owner.as_ref(), work).await;
+        let call = self.worker.call(self.patience, self.owner.as_ref(), work);
+        let result = match self.deadline {
+            Some(deadline) => {
+                timeout(deadline, call).await.unwrap_or_else(|_| bail!("it is too slow"))
+            }
+            None => call.await,
+        };
         result.map_err(|error| anyhow!("cannot {verb} /{name} in the store: {error:#}"))
     }
 }

@@ -100,7 +100,13 @@ impl Backend for S3 {
     }
 
     async fn has(&self, name: &str, call: Call) -> Result<bool> {
-        Ok(unless_missing(CALL.scope(call, self.store.head(&self.path(name)?)).await)?.is_some())
+        match CALL.scope(call.clone(), self.store.head(&self.path(name)?)).await {
+            // The answer to that has no body, so only another says why it is refused.
+            Err(error) if is_refusal(&error) => {
+                Ok(self.get(name, Some(0..1), call).await?.is_some())
+            }
+            result => Ok(unless_missing(result)?.is_some()),
+        }
     }
 
     async fn list(&self, folder: &str, after: Option<&str>, call: Call) -> Result<Vec<String>> {
@@ -127,15 +133,37 @@ fn unless_missing<T>(result: Result<T, Error>) -> Result<Option<T>> {
     }
 }
 
+fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
+}
+
 /// Its causes repeat each other, and a server's answer may be long and have any characters.
 fn describe(error: Error) -> anyhow::Error {
     const CHARS_MAX: usize = 300;
-    let is_refusal =
-        matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. });
+    let is_refusal = is_refusal(&error);
     let cause = anyhow::Error::from(error).root_cause().to_string();
     if is_refusal || cause.contains("403 Forbidden") {
-        return anyhow!("it refuses the credentials");
+        return anyhow!(describe_refusal(&cause));
     }
     let printable = cause.chars().map(|it| if it.is_control() { ' ' } else { it });
     anyhow!(String::from_iter(printable.take(CHARS_MAX)))
+}
+
+/// It gives only the answer's code, since the rest may quote the credentials.
+fn describe_refusal(answer: &str) -> String {
+    let code = answer.split_once("<Code>").and_then(|it| it.1.split_once("</Code>")).map(|it| it.0);
+    let is_word = |it: &&str| it.len() <= 64 && it.chars().all(|it| it.is_ascii_alphanumeric());
+    let Some(code) = code.filter(is_word) else {
+        return "it refuses the request, and does not say why".into();
+    };
+    let why = match code {
+        "InvalidAccessKeyId" | "SignatureDoesNotMatch" | "InvalidToken" | "ExpiredToken" => {
+            "it refuses the credentials"
+        }
+        "AccessDenied" => "it does not permit this with these credentials",
+        "RequestTimeTooSkewed" => "this machine's clock differs too much from the store's",
+        "InvalidObjectState" => "the object is archived",
+        _ => "it refuses the request",
+    };
+    format!("{why} ({code})")
 }

@@ -6,15 +6,18 @@
 //!     entries-000000.parquet       by wallet and number, with balances
 //!     keys-000000.parquet          the numbers of the events about each ID
 //!     index                        the first key and the hash of each row group
+//! history/late/THROUGH-RANDOM      an index of the events beyond the volumes that concern old IDs
 //! history/files.csv                the volumes that count, and how many files of entries each has
 //! ```
 //!
 //! The books list a few [nodes](Node), and each piece has the hashes of those below it. So nothing is listed
 //! or overwritten, and what a deposed leader has written is never read.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::Topic;
+use tollgate_ledger::{Books, Shelf, ShelfStep, Topic};
 
 const FORMAT: u8 = 1;
 /// So many nodes of one level become one of the next.
@@ -149,15 +152,58 @@ pub struct Node {
     pub entry_files: usize,
 }
 
-pub fn encode(nodes: &[Node]) -> Box<[u8]> {
-    let mut bytes = vec![FORMAT];
-    tollgate_ledger::encode(&nodes, &mut bytes);
-    bytes.into()
+/// What the books keep of a shelf's contents.
+#[derive(Clone, Debug, Default)]
+pub struct Catalogue {
+    /// Oldest first.
+    pub nodes: Vec<Node>,
+    /// The URLs of the stores that have been attached, or restored from. Any may be a copy of an earlier one.
+    pub stores: Vec<String>,
+    pub late: Option<SavedIndex>,
 }
 
-/// The nodes that a shelf lists, oldest first.
-pub fn decode(catalogue: &[u8]) -> Result<Vec<Node>> {
-    let Some((&format, rest)) = catalogue.split_first() else { return Ok(Vec::new()) };
-    ensure!(format == FORMAT, "the history has format {format}; run the release that wrote it");
-    postcard::from_bytes(rest).context("the catalogue of the history is malformed")
+/// An [index of the late events](super::late) through one number, for the IDs that are dated before a time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedIndex {
+    pub through: u64,
+    pub before_ms: u64,
+    /// The store that it was written to, its name there, and all its bytes.
+    pub url: String,
+    pub name: String,
+    pub extent: Extent,
+}
+
+impl Catalogue {
+    /// `fc1cbfc0` reads only the nodes, and drops the rest.
+    pub fn encode(&self) -> Box<[u8]> {
+        let mut bytes = vec![FORMAT];
+        tollgate_ledger::encode(&(&self.nodes, &self.stores, &self.late), &mut bytes);
+        bytes.into()
+    }
+
+    pub fn decode(catalogue: &[u8]) -> Result<Self> {
+        const MALFORMED: &str = "the catalogue of the history is malformed";
+        let Some((&format, rest)) = catalogue.split_first() else { return Ok(Self::default()) };
+        ensure!(format == FORMAT, "the history has format {format}; run the release that wrote it");
+        let (nodes, rest) = postcard::take_from_bytes(rest).context(MALFORMED)?;
+        let more = (!rest.is_empty()).then(|| postcard::from_bytes(rest).context(MALFORMED));
+        let (stores, late) = more.transpose()?.unwrap_or_default();
+        Ok(Self { nodes, stores, late })
+    }
+
+    /// The step that gives `shelf` this catalogue, and no more events.
+    pub fn replacing(&self, &Shelf { through, until_ms, .. }: &Shelf) -> ShelfStep {
+        ShelfStep::Extend { after: through, through, until_ms, catalogue: self.encode() }
+    }
+}
+
+/// The closed shelves of `books`, and then the one that is in use.
+pub fn shelves(books: &Books) -> impl Iterator<Item = &Shelf> {
+    books.closed_shelves().iter().chain(books.shelf())
+}
+
+/// The URLs of all stores that `books` have had, each once.
+pub fn known_stores(books: &Books) -> BTreeSet<String> {
+    let catalogues = shelves(books).flat_map(|it| Catalogue::decode(&it.catalogue));
+    catalogues.flat_map(|it| it.stores).collect()
 }

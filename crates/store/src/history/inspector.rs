@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_ledger::Books;
 use tollgate_wire::StoreTarget;
 
-use super::catalogue::{self, Extent, INDEX, Node, Part, Table};
+use super::catalogue::{self, Catalogue, Extent, INDEX, Node, Part, Table};
 use crate::{Lane, Url, bucket::Bucket, object::Unsound};
 
 const READS_AT_ONCE: usize = 8;
@@ -81,7 +81,6 @@ impl Inspector {
 /// earlier store is read there if need be, unless that would send credentials to another service. Gives the URLs of
 /// the stores that it has left unread for that reason.
 pub fn check_shelf(books: &Books, cluster: &str, url: &Url) -> Result<Vec<Url>> {
-    let Some(shelf) = books.shelf() else { return Ok(Vec::new()) };
     let attached = books.store().and_then(StoreTarget::from_stored);
     // Without a word in the books, the cluster file has named the store.
     let is_own = |node: &Node| match &attached {
@@ -89,21 +88,39 @@ pub fn check_shelf(books: &Books, cluster: &str, url: &Url) -> Result<Vec<Url>> 
         None => node.folder.starts_with(cluster),
     };
     let open = |url: &Url| Bucket::open(url, Lane::Log).map(Inspector);
-    let (here, mut nodes, mut unread) =
-        (open(url)?, catalogue::decode(&shelf.catalogue)?, Vec::new());
+    let (here, mut nodes, mut unread) = (open(url)?, Vec::new(), Vec::new());
+    for shelf in catalogue::shelves(books) {
+        nodes.extend(Catalogue::decode(&shelf.catalogue)?.nodes);
+    }
+    let mut copies = catalogue::known_stores(books);
+    copies.retain(|it| attached.as_ref().is_none_or(|target| target.url != *it));
+    // Gives no nodes if only a store that it may not ask can have this one.
+    let mut read_elsewhere = |node: &Node| {
+        let (mut errors, mut unasked) = (Vec::new(), Vec::new());
+        for earlier in [&node.url].into_iter().chain(copies.iter().filter(|it| **it != node.url)) {
+            let earlier = Url::recorded(earlier)?;
+            if !url.vouches_for(&earlier) {
+                unasked.push(earlier);
+                continue;
+            }
+            match crate::block_on(open(&earlier)?.read_node(node)) {
+                Ok(below) => return Ok(below),
+                Err(error) => {
+                    errors.push(error.context(format!("in the earlier store {}", earlier.root())))
+                }
+            }
+        }
+        if !unasked.is_empty() {
+            unread.append(&mut unasked);
+            return Ok(Vec::new());
+        }
+        // It is lost only if every store says so.
+        errors.sort_by_key(|it| it.is::<Unsound>());
+        Err(errors.swap_remove(0))
+    };
     while let Some(node) = nodes.pop() {
         nodes.extend(match crate::block_on(here.read_node(&node)) {
-            Err(error) if error.is::<Unsound>() && !is_own(&node) => {
-                let earlier = Url::recorded(&node.url)?;
-                if !url.vouches_for(&earlier) {
-                    unread.push(earlier);
-                    continue;
-                }
-                let result = crate::block_on(open(&earlier)?.read_node(&node));
-                result.map_err(|error| {
-                    error.context(format!("in the earlier store {}", earlier.root()))
-                })?
-            }
+            Err(error) if error.is::<Unsound>() && !is_own(&node) => read_elsewhere(&node)?,
             result => result?,
         });
     }

@@ -20,8 +20,11 @@ use tollgate_wire::StoreTarget;
 
 use super::{
     Archive, DAY_MS,
+    catalogue::{self, Catalogue},
     inspector::Inspector,
+    list::List,
     mend::Mending,
+    pieces::Pieces,
     proof::{Lack, Prover},
     reader::Reader,
     write::Job,
@@ -32,7 +35,9 @@ use crate::{Lane, bucket::Bucket, layout, lock};
 const VOLUME_EVENTS_MAX: u64 = 1 << 25;
 /// So many are sorted without any.
 const VOLUME_EVENTS_MIN: u64 = 1 << 14;
-const LIST_PAUSE: Duration = Duration::from_secs(600);
+/// After so long, a list is written again if it names another store.
+const LIST_PAUSE: Duration = Duration::from_secs(300);
+const LIST_PAUSE_AFTER_ERROR: Duration = Duration::from_secs(30);
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(16);
 
@@ -53,6 +58,10 @@ pub struct Keeper {
     calls: Arc<()>,
     prover: Prover,
     listed: Option<Listed>,
+    /// The shelf's catalogue, decoded and as the books have it.
+    catalogue: (Catalogue, Arc<[u8]>),
+    /// When to look at the stores that the books name, and to index the latest events.
+    upkeep_at: Instant,
     next_at: Instant,
     pause: Duration,
     events_max: u64,
@@ -71,9 +80,12 @@ enum Done {
 
 /// A [list](super::LIST) that has been written.
 struct Listed {
-    catalogue: Arc<[u8]>,
-    /// When to write it again, if it is not whole.
+    /// The URL and the folder of each node that the shelf then had.
+    nodes: Vec<(String, String)>,
+    /// When to write it again, if it may change.
     again_at: Option<Instant>,
+    /// Why an earlier store could not be read for it.
+    error: Option<String>,
 }
 
 /// A store, and a shard's folder of history there.
@@ -114,6 +126,8 @@ impl Keeper {
             calls: Arc::default(),
             prover: Prover::new(now),
             listed: None,
+            catalogue: Default::default(),
+            upkeep_at: now,
             next_at: now,
             pause: PAUSE_MIN,
             events_max: VOLUME_EVENTS_MAX,
@@ -125,8 +139,10 @@ impl Keeper {
 
     pub fn poll(&mut self, now: Instant, replica: &mut Replica<DiskArchive>) {
         let home = Home::of(replica);
-        let copy = &replica.cluster().settings.store_copy;
-        self.reader.set_copies(home.iter().map(|it| &it.target.url).chain(copy).cloned().collect());
+        if now >= self.upkeep_at || self.home != home {
+            self.keep_up(replica, home.as_ref());
+            self.upkeep_at = now + PAUSE_MIN;
+        }
         self.end_task(now);
         if self.home != home {
             (self.calls, self.prover) = (Arc::default(), Prover::new(now));
@@ -149,13 +165,47 @@ impl Keeper {
         let Some(shelving) = replica.shelving() else { return };
         shelving.reader = Some(self.reader.clone());
         (shelving.step, shelving.error, shelving.proven) = (step, error, self.prover.proven(now));
+        shelving.unread = self.listed.as_ref().and_then(|it| it.error.clone());
         let now_ms = shelving.wall_ms;
         if let Some(Home { target, .. }) = home.as_ref().filter(|_| can_prove) {
             self.prover.poll((now, now_ms), replica.books(), replica.retention(), target);
         }
-        if is_idle && let Some(shelf) = replica.books().shelf() {
+        if is_idle
+            && let Some(shelf) = replica.books().shelf().filter(|it| it.is_growing)
+            && !self.note_stores(shelf)
+        {
             self.begin_task(now, replica, shelf, now_ms);
         }
+    }
+
+    /// Tells the reader where to look, and has it index the latest events.
+    fn keep_up(&self, replica: &Replica<DiskArchive>, home: Option<&Home>) {
+        let (books, copy) = (replica.books(), &replica.cluster().settings.store_copy);
+        let copies = home.iter().map(|it| &it.target.url).chain(copy).cloned().collect();
+        self.reader.set_pieces(Pieces { copies, earlier: catalogue::known_stores(books) });
+        if let Some(shelf) = books.shelf().filter(|_| books.horizon().forgotten() > 0) {
+            self.reader.keep_up(shelf.clone(), books.horizon().at_ms());
+        }
+    }
+
+    /// Has the catalogue name the stores that the reader now asks, so that later leaders ask them too.
+    /// Says whether that takes a step.
+    fn note_stores(&mut self, shelf: &Shelf) -> bool {
+        if !Arc::ptr_eq(&self.catalogue.1, &shelf.catalogue) {
+            // The next task reports one that it cannot read.
+            let Ok(decoded) = Catalogue::decode(&shelf.catalogue) else { return false };
+            self.catalogue = (decoded, shelf.catalogue.clone());
+        }
+        let mut new = self.reader.pieces().copies;
+        new.dedup();
+        new.retain(|it| !self.catalogue.0.stores.contains(it));
+        if new.is_empty() {
+            return false;
+        }
+        let mut catalogue = self.catalogue.0.clone();
+        catalogue.stores.append(&mut new);
+        lock(&self.steps).push_back(catalogue.replacing(shelf));
+        true
     }
 
     fn end_task(&mut self, now: Instant) {
@@ -190,6 +240,7 @@ impl Keeper {
     /// What the leader should log. To log it twice does no harm, since the next is not given before it is applied.
     fn next_step(&self, books: &Books, has_store: bool) -> Option<ShelfStep> {
         let Some(shelf) = books.shelf().filter(|it| it.is_growing) else {
+            lock(&self.steps).clear();
             return (has_store && books.version() >= VERSION_19).then_some(ShelfStep::Open);
         };
         let mut steps = lock(&self.steps);
@@ -222,8 +273,11 @@ impl Keeper {
             shelf.until_ms == until_ms || !logs_all && self.tried_until_ms == Some(until_ms);
         let is_due = !is_done && shelf.through < books.last_event();
         let lack = self.prover.lack.clone();
+        let Catalogue { nodes, late, .. } = &self.catalogue.0;
+        let nodes = nodes.iter().map(|it| (&it.url, &it.folder));
         let is_listed = self.listed.as_ref().is_some_and(|it| {
-            it.catalogue == shelf.catalogue && it.again_at.is_none_or(|at| now < at)
+            it.nodes.iter().map(|(url, folder)| (url, folder)).eq(nodes.clone())
+                && it.again_at.is_none_or(|at| now < at)
         });
         let (reader, calls) = (self.reader.clone(), Arc::downgrade(&self.calls));
         let open = move |home: &Home| {
@@ -250,16 +304,32 @@ impl Keeper {
         } else if let Some(home) =
             self.home.clone().filter(|_| shelf.through > shelf.after && !is_listed)
         {
-            let shelf = shelf.clone();
+            let shelves = Vec::from_iter(catalogue::shelves(books).cloned());
+            let nodes = nodes.map(|(url, folder)| (url.clone(), folder.clone())).collect();
             let list = move || {
-                let is_whole = reader.write_list(&shelf, &open(&home)?.within(&home.folder))?;
-                let again_at = (!is_whole).then_some(now + LIST_PAUSE);
-                Ok(Done::Listed(Listed { catalogue: shelf.catalogue, again_at }))
+                let bucket = open(&home)?.within(&home.folder);
+                let List { may_change, error, .. } =
+                    reader.write_list(&shelves, &home.target.url, &bucket)?;
+                let pause = if error.is_some() { LIST_PAUSE_AFTER_ERROR } else { LIST_PAUSE };
+                Ok(Done::Listed(Listed {
+                    nodes,
+                    again_at: may_change.then_some(now + pause),
+                    error,
+                }))
             };
             self.task = Some(Lane::Bulk.runtime().spawn_blocking(list));
-        } else if !is_due && books.horizon().forgotten() > 0 {
-            reader.keep_up(shelf.clone());
-            self.next_at = now + PAUSE_MIN;
+        } else if let Some(home) =
+            self.home.clone().filter(|_| reader.has_index_to_save(shelf, late.as_ref()))
+        {
+            let (shelf, steps) = (shelf.clone(), Arc::downgrade(&self.steps));
+            let save = move || {
+                let bucket = open(&home)?.within(&home.folder);
+                let late = Some(reader.save_index(home.target.url, &bucket)?);
+                let catalogue = Catalogue { late, ..Catalogue::decode(&shelf.catalogue)? };
+                steps.upgrade().inspect(|it| lock(it).push_back(catalogue.replacing(&shelf)));
+                Ok(Done::Written)
+            };
+            self.task = Some(Lane::Bulk.runtime().spawn_blocking(save));
         }
     }
 }
@@ -301,7 +371,9 @@ impl Writing {
         let Some(Lack { damaged }) = lack else {
             return job.run(books, log).map(|()| Done::Written);
         };
-        let (job, copies) = (Job { until_ms: u64::MAX, ..job }, self.reader.pieces().copies);
+        let Pieces { mut copies, earlier } = self.reader.pieces();
+        copies.extend(earlier);
+        let job = Job { until_ms: u64::MAX, ..job };
         Mending { job, store: Inspector(store), copies, damaged }
             .run(books, log)
             .map(|()| Done::Mended)

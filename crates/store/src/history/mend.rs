@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use tollgate_ledger::{Books, ShelfStep};
 
 use super::{
-    catalogue::{self, Bounds, INDEX, Node, first_topic_key},
+    catalogue::{Bounds, Catalogue, INDEX, Node, first_topic_key},
     inspector::Inspector,
     write::{Job, Place, put},
 };
@@ -20,8 +20,9 @@ use crate::{
     object::{Unsound, unless_unsound},
 };
 
-/// How long an earlier store may be silent. The archive has the same events, so it is not waited for.
-const EARLIER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long an earlier store may take for one object. The archive has the same events, and the server's other shards
+/// write no history meanwhile, so a store that is slow is given up like one that is silent.
+const EARLIER_DEADLINE: Duration = Duration::from_secs(5);
 
 pub struct Mending<'a> {
     /// All events must be due for it.
@@ -55,9 +56,9 @@ fn wait<T>(work: impl Future<Output = T>) -> T {
 impl Mending<'_> {
     /// Gives `log` a step for each change, once the store has what it names.
     pub fn run(self, books: Books, mut log: impl FnMut(ShelfStep)) -> Result<()> {
-        let (shelf, forgotten) = (books.shelf().context("no shelf")?, books.horizon().forgotten());
-        let (through, until_ms) = (shelf.through, shelf.until_ms);
-        let mut nodes = catalogue::decode(&shelf.catalogue)?;
+        let (shelf, forgotten) =
+            (books.shelf().context("no shelf")?.clone(), books.horizon().forgotten());
+        let mut catalogue = Catalogue::decode(&shelf.catalogue)?;
         wait(self.store.0.check_volume())?;
         let mut run = Run {
             of: self,
@@ -71,9 +72,8 @@ impl Mending<'_> {
             place: Place::of(books),
             failed: BTreeSet::new(),
         };
-        while run.mend_next(&mut nodes)? {
-            let catalogue = catalogue::encode(&nodes);
-            log(ShelfStep::Extend { after: through, through, until_ms, catalogue });
+        while run.mend_next(&mut catalogue.nodes)? {
+            log(catalogue.replacing(&shelf));
         }
         Ok(())
     }
@@ -138,7 +138,7 @@ impl Run<'_> {
         let urls = BTreeSet::from_iter(self.of.copies.iter().chain([&node.url]).cloned());
         let open = |url: String| {
             let bucket = Bucket::open(&Url::recorded(&url).ok()?, Lane::Bulk).ok()?;
-            Some((url, Inspector(bucket.with_patience(EARLIER_PATIENCE))))
+            Some((url, Inspector(bucket.with_deadline(EARLIER_DEADLINE))))
         };
         let is_wanted = |url: &String| *url != self.of.job.url && !self.failed.contains(url);
         urls.into_iter().filter(is_wanted).filter_map(open).collect()

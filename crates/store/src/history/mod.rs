@@ -114,7 +114,7 @@ impl Shelves {
     ) {
         let mut earlier = mem::take(&mut self.keepers);
         for replica in replicas.filter(|it| it.is_leader()) {
-            if replica.books().shelf().is_none() && replica.store().is_none() {
+            if catalogue::shelves(replica.books()).next().is_none() && replica.store().is_none() {
                 continue;
             }
             let keeper = earlier.remove(&replica.node());

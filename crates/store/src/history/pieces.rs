@@ -2,7 +2,9 @@
 
 use std::{
     collections::BTreeSet,
+    fmt,
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
@@ -13,6 +15,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
+use tokio::time::timeout;
 
 use super::{
     DEADLINE,
@@ -20,8 +23,10 @@ use super::{
     inspector::Inspector,
     table::{self, Row},
 };
-use crate::{Lane, Url, bucket::Bucket};
+use crate::{Lane, Url, bucket::Bucket, object::Unsound};
 
+/// For how long the stores that are likely to have a piece are the only ones that are asked.
+const HEAD_START: Duration = Duration::from_millis(250);
 /// It holds what leads to a month of a busy shard's entries several times over.
 const CACHE_BYTES: u64 = 16 << 20;
 /// What the cache spends on each piece, beside its contents.
@@ -50,10 +55,27 @@ impl Weighter<Name, (Piece, usize)> for ByBytes {
 /// Those rows of one group whose keys have one first part, and the first key of the next group if there is one.
 pub type Group = (Arc<Vec<Row>>, Option<Key>);
 
+/// No store has given a piece.
+#[derive(Debug)]
+pub struct Unfound {
+    text: String,
+    /// Whether each has answered that it lacks it.
+    pub is_lost: bool,
+}
+
+impl fmt::Display for Unfound {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.text)
+    }
+}
+
 /// The way to a shelf's pieces.
+#[derive(Clone, Default)]
 pub struct Pieces {
-    /// Of the stores that may be copies of the one that a node names.
+    /// The URLs of the attached store, and of the one that the cluster was restored from.
     pub copies: Vec<String>,
+    /// Those of all stores that it has had. They are asked only if the others fail or are slow.
+    pub earlier: BTreeSet<String>,
 }
 
 impl Pieces {
@@ -110,28 +132,33 @@ impl Pieces {
         Ok(Some((rows, next.or(next_file))))
     }
 
-    /// Asks all stores that may have a piece at once, since any may hang. Gives the URL of the first that has.
-    pub async fn find(&self, node: &Node, name: &str, extent: Extent) -> Result<(String, Bytes)> {
-        let name = &format!("{}{name}", node.folder);
-        let urls = BTreeSet::from_iter(self.copies.iter().chain([&node.url]).cloned());
-        let ask = async |url: String| (fetch(&url, name, extent).await, url);
-        let mut answers = FuturesUnordered::from_iter(urls.into_iter().map(ask));
+    /// Gives some bytes of an object that was written to the store at `home`, and the URL of the first store that
+    /// has given them. It waits for none before it asks the next, since any may hang.
+    pub async fn find(&self, home: &String, name: &str, extent: Extent) -> Result<(String, Bytes)> {
+        let ask = async |url: &String| (fetch(url, name, extent).await, url.clone());
+        let likely = BTreeSet::from_iter(self.copies.iter().chain([home]));
+        let mut others = Vec::from_iter(self.earlier.iter().filter(|it| !likely.contains(it)));
+        let mut answers = FuturesUnordered::from_iter(likely.iter().copied().map(ask));
         let mut errors = Vec::new();
-        while let Some((result, url)) = answers.next().await {
-            match result {
-                Ok(bytes) => return Ok((url, bytes)),
-                Err(error) if self.copies.contains(&url) => {
-                    errors.push((url != node.url, format!("{error:#}")))
-                }
-                Err(error) => {
-                    let root = Url::recorded(&url)?.root();
-                    errors.push((false, format!("in the earlier store {root}: {error:#}")));
-                }
+        while !answers.is_empty() || !others.is_empty() {
+            match timeout(HEAD_START, answers.next()).await.ok().flatten() {
+                Some((Ok(bytes), url)) => return Ok((url, bytes)),
+                Some((Err(error), url)) => errors.push((url, error)),
+                None => answers.extend(others.drain(..).map(ask)),
             }
         }
-        errors.sort_unstable();
-        errors.dedup_by(|one, other| one.1 == other.1);
-        bail!(Vec::from_iter(errors.into_iter().map(|it| it.1)).join("; in another store: "))
+        errors.retain(|(url, error)| likely.contains(url) || !error.is::<Unsound>());
+        errors.sort_by_key(|(url, _)| url != home);
+        let is_lost = errors.iter().all(|(_, error)| error.is::<Unsound>());
+        let describe = |(url, error): (String, anyhow::Error)| match Url::recorded(&url) {
+            Ok(earlier) if !self.copies.contains(&url) => {
+                format!("in the earlier store {}: {error:#}", earlier.root())
+            }
+            _ => format!("{error:#}"),
+        };
+        let mut texts = Vec::from_iter(errors.into_iter().map(describe));
+        texts.dedup();
+        bail!(Unfound { text: texts.join("; in another store: "), is_lost })
     }
 
     /// Pieces with the same bytes are of the same kind, since each has keys or hashes of its own.
@@ -143,8 +170,8 @@ impl Pieces {
         decode: impl FnOnce(Bytes) -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
         let load = async {
-            let (_, bytes) = self.find(node, name, extent).await?;
             let name = format!("{}{name}", node.folder);
+            let (_, bytes) = self.find(&node.url, &name, extent).await?;
             let (piece, bytes) = decode(bytes).with_context(|| format!("cannot decode {name}"))?;
             anyhow::Ok((Arc::new(piece) as Piece, bytes))
         };
@@ -159,7 +186,7 @@ pub fn part_with(parts: &[Part], key: Key) -> Option<(usize, Part, Option<Key>)>
     Some((place, *parts.get(place)?, parts.get(place + 1).map(|it| it.first)))
 }
 
-async fn fetch(url: &str, name: &str, extent: Extent) -> Result<Bytes> {
-    let bucket = Bucket::open(&Url::recorded(url)?, Lane::Reads)?.with_patience(DEADLINE * 2 / 3);
+pub async fn fetch(url: &str, name: &str, extent: Extent) -> Result<Bytes> {
+    let bucket = Bucket::open(&Url::recorded(url)?, Lane::Reads)?.with_deadline(DEADLINE * 5 / 6);
     Inspector(bucket).extent(name, extent).await
 }

@@ -16,7 +16,7 @@ use tollgate_ledger::Books;
 use tollgate_wire::StoreTarget;
 
 use super::{
-    catalogue::{self, Node},
+    catalogue::{Catalogue, Node},
     inspector::Inspector,
 };
 use crate::{Lane, bucket::Bucket, object::Unsound};
@@ -160,7 +160,7 @@ impl Pass {
     ) -> Result<()> {
         self.proven = 0;
         let store = Inspector(Bucket::attached(&self.target, Lane::Bulk)?);
-        let (mut nodes, mut count) = (catalogue::decode(catalogue)?, 0);
+        let (mut nodes, mut count) = (Catalogue::decode(catalogue)?.nodes, 0);
         nodes.reverse();
         let mut earlier =
             if depth == Depth::Read { mem::take(&mut self.read) } else { HashMap::new() };

@@ -11,7 +11,7 @@ use tollgate_ledger::{
 
 use super::{
     DAY_MS, Events, Take,
-    catalogue::{self, Table},
+    catalogue::{Catalogue, Table},
     inspector::Inspector,
     pieces::Pieces,
     read::Volumes,
@@ -98,10 +98,7 @@ fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &Path) -> Volu
     steps.into_iter().for_each(|it| books.apply(&Op::Shelf(it.into()), at_ms, archive).unwrap());
     let shelf = books.shelf().unwrap();
     assert_eq!((shelf.through, shelf.until_ms), (books.last_event(), now_ms));
-    Volumes {
-        pieces: Pieces { copies: Vec::new() },
-        nodes: catalogue::decode(&shelf.catalogue).unwrap(),
-    }
+    Volumes { pieces: Pieces::default(), nodes: Catalogue::decode(&shelf.catalogue).unwrap().nodes }
 }
 
 #[test]
@@ -171,7 +168,9 @@ fn a_list_of_files_goes_on_past_a_lost_node_and_names_it() {
     let Volumes { pieces, nodes } = shelve(&mut books, &mut archive, folder.path());
     let lost = folder.path().join(&nodes[0].folder).join("index");
     std::fs::remove_file(&lost).unwrap();
-    let (list, is_whole) = crate::block_on(super::list::files(&pieces, nodes)).unwrap();
+    let url = nodes[0].url.clone();
+    let list = crate::block_on(super::list::files(&pieces, &url, nodes)).unwrap();
+    let (list, is_whole) = (list.csv, !list.may_change);
     let file =
         |row: &str| Path::new(&row.strip_suffix("\",1").unwrap()[1..]).join(Table::Entries.file(0));
     let files = Vec::from_iter(list.lines().skip(1).map(file));

@@ -10,7 +10,9 @@ use tollgate_ledger::{
 };
 
 use super::{
+    catalogue::Catalogue,
     inspector::Inspector,
+    late::Late,
     mend::Mending,
     pieces::{CACHE, Pieces},
     proof::{Lack, Pass},
@@ -153,8 +155,8 @@ impl Shard {
     }
 
     fn ask(&self, query: &Query) -> Result<Vec<(u64, Event)>> {
-        let nodes = catalogue::decode(&self.books.shelf().unwrap().catalogue)?;
-        let pieces = Pieces { copies: vec![self.store().url.to_string()] };
+        let nodes = Catalogue::decode(&self.books.shelf().unwrap().catalogue)?.nodes;
+        let pieces = Pieces { copies: vec![self.store().url.to_string()], ..Pieces::default() };
         block_on(Volumes { pieces, nodes }.answer(query))
     }
 
@@ -269,4 +271,70 @@ fn a_copy_is_checked_without_asking_the_original() {
     assert_eq!(check_shelf(&shard.books, "c", &url).unwrap().len(), 1);
     assert_eq!(earlier.state().calls, calls);
     assert!(check_shelf(&shard.books, "c", &shard.store().url).unwrap().is_empty());
+}
+
+/// Bug 546. Meanwhile, no other shard of its server could write its history.
+#[test]
+fn an_earlier_store_that_trickles_is_not_waited_for() {
+    let mut shard = Shard::new(0);
+    shard.pay(20_000);
+    shard.write(None);
+    // It moves something each second, and the volume would take it a minute.
+    shard.store().state().weather = Weather::Slow(16 << 10);
+    assert!(shard.store().state().objects.values().map(|it| it.len()).sum::<usize>() > 1 << 20);
+    shard.attach(Fake::new(0));
+    let calls = shard.stores[1].state().calls;
+    shard.write(Some(Lack::default()));
+    assert!(shard.stores[1].state().calls <= calls + 2, "it asks for the index and for one file");
+    shard.assert_stored(1..9, 0, "after the mending");
+}
+
+/// Bug 549.
+#[test]
+fn a_new_leader_reads_only_the_events_after_the_saved_index() {
+    let mut shard = Shard::new(0);
+    shard.pay(3);
+    shard.write(None);
+    // Its key is older than the shelf's end, and its event is beyond that.
+    let id: TransferId = "1:00000000-0001-7000-8000-000000000000".parse().unwrap();
+    let late = Transfer::new(id.clone(), Kind::Payment(wallet(2)), Amount(1));
+    shard.apply(Op::Post(late, Acceptance::Durable));
+    let number = shard.books.last_event();
+    shard.pay(200);
+
+    let (shelf, pieces) = (shard.books.shelf().unwrap().clone(), Pieces::default());
+    let mut index = Late::default();
+    index.catch_up((&shard.archive, &pieces), &shelf, 0).unwrap();
+    assert!(index.is_worth_saving(&shelf, None));
+    let bucket = Bucket::open(&shard.store().url, Lane::Bulk).unwrap().within("c/history");
+    let saved = index.save(shard.store().url.to_string(), &bucket).unwrap();
+    assert!(!index.is_worth_saving(&shelf, Some(&saved)));
+    let catalogue = Catalogue { late: Some(saved), ..Catalogue::decode(&shelf.catalogue).unwrap() };
+    shard.apply(Op::Shelf(catalogue.replacing(&shelf).into()));
+    shard.pay(5);
+
+    let look_up = || {
+        let (events, shelf) = (Counting(&shard.archive, 0.into()), shard.books.shelf().unwrap());
+        let found = Late::default().find((&events, &pieces), shelf, (&id, None)).unwrap();
+        assert_eq!(Vec::from_iter(found.events.iter().map(|it| it.0)), [number]);
+        assert_eq!(found.through, shard.books.last_event());
+        events.1.get()
+    };
+    assert_eq!(look_up(), 6);
+    shard.store().state().objects.retain(|name, _| !name.contains("/late/"));
+    assert_eq!(look_up(), 207, "it can do without");
+}
+
+/// An archive that counts the events which are read.
+struct Counting<'a>(&'a MemoryArchive, std::cell::Cell<u64>);
+
+impl Events for Counting<'_> {
+    fn last(&self) -> Result<u64> {
+        Events::last(self.0)
+    }
+
+    fn each(&self, after: u64, through: u64, take: &mut Take) -> Result<()> {
+        self.1.update(|it| it + through - after);
+        self.0.each(after, through, take)
+    }
 }

@@ -13,7 +13,7 @@ use tollgate_ledger::{Books, Event, ShardId, ShardMap, ShelfStep, Signed, Wallet
 use super::{
     DAY_MS, Events,
     balances::{Balances, CHANGES_AT_ONCE},
-    catalogue::{self, Bounds, Extent, FAN_OUT, INDEX, Node, Part, Table, topic_key},
+    catalogue::{Bounds, Catalogue, Extent, FAN_OUT, INDEX, Node, Part, Table, topic_key},
     sort::Sorter,
     table::{self, FileWriter},
 };
@@ -78,7 +78,7 @@ impl Job<'_> {
     /// Gives the steps that extend the shelf of `books` to `log`, each once its volume is whole.
     pub fn run(&self, books: Books, mut log: impl FnMut(ShelfStep)) -> Result<()> {
         let shelf = books.shelf().context("no shelf")?;
-        let (mut nodes, through) = (catalogue::decode(&shelf.catalogue)?, shelf.through);
+        let (mut catalogue, through) = (Catalogue::decode(&shelf.catalogue)?, shelf.through);
         // A store that is down should not cost a pass over the events.
         Lane::Bulk.runtime().block_on(self.bucket.has(super::LIST))?;
         let (last, mut place) = (books.last_event(), Place::of(books));
@@ -86,13 +86,13 @@ impl Job<'_> {
         loop {
             let after = place.through;
             if self.next_ms(place.through, last)?.is_some() {
-                nodes.push(self.write_volume(&mut place, last)?);
-                self.gather(&mut nodes)?;
+                catalogue.nodes.push(self.write_volume(&mut place, last)?);
+                self.gather(&mut catalogue.nodes)?;
             }
             let next_ms = self.next_ms(place.through, last)?;
             let until_ms = next_ms.filter(|&it| it < self.until_ms);
             let until_ms = until_ms.unwrap_or(self.until_ms - u64::from(next_ms.is_some()));
-            let catalogue = catalogue::encode(&nodes);
+            let catalogue = catalogue.encode();
             log(ShelfStep::Extend { after, through: place.through, until_ms, catalogue });
             if next_ms.is_none() {
                 return Ok(());

@@ -115,6 +115,15 @@ impl Source {
         Ok(Self { cluster, has_other_key: keys.len() > 1, shards, branches })
     }
 
+    /// If the store says that its cluster has left it: when, and the URL of the next store, which is empty if it had none.
+    pub fn successor(&self) -> Option<(u64, String)> {
+        // What cannot be read is an error only if a restore needs it.
+        let last = async |shard: &Shard| Ok(shard.last_header().await.ok().flatten());
+        let headers = block_on(self.each(|_, shard| last(shard))).ok()?;
+        let last = headers.into_iter().flatten().filter_map(|it| Some((it.last_ms, it.successor?)));
+        last.max()
+    }
+
     /// Finds the latest moment that is no later than the wanted one, up to which the store has every shard's log,
     /// and at which no shard rests on a commit that another lacks.
     ///

@@ -55,6 +55,16 @@ impl Shard {
         let later = Vec::from_iter(recent.iter().copied().take_while(|&it| it != ours));
         for other in recent.into_iter().filter(|it| (it.term, it.nonce) != (ours.term, ours.nonce))
         {
+            let is_suspect = |last_index| {
+                later.contains(&other)
+                    || other.term == ours.term
+                    || last_index >= end.header.led_index
+            };
+            let name = other.last(&self.bucket).await?;
+            let known = name.and_then(|it| end.header.footing.ends.get(&it.hash()));
+            if known.is_some_and(|&it| !is_suspect(it)) {
+                continue;
+            }
             let theirs = unless_unsound(self.end_of(other, 0).await).with_context(|| {
                 format!(
                     "cannot tell whether {} has two histories; to follow its latest leader without \
@@ -64,10 +74,7 @@ impl Shard {
                 )
             })?;
             let Some(theirs) = theirs.flatten() else { continue };
-            if later.contains(&other)
-                || other.term == ours.term
-                || theirs.header.last.index >= end.header.led_index
-            {
+            if is_suspect(theirs.header.last.index) {
                 let [first, second] = [&end, &theirs].map(|it| {
                     format!("--branch {} ends at {} ms", it.name.writer.name(), it.header.last_ms)
                 });
@@ -79,6 +86,12 @@ impl Shard {
             }
         }
         Ok(end)
+    }
+
+    /// The header of the last object of its latest writer.
+    pub async fn last_header(&self) -> Result<Option<LogHeader>> {
+        let Some(writer) = Writer::list(&self.bucket).await?.pop() else { return Ok(None) };
+        Ok(self.end_of(writer, 0).await?.map(|it| it.header))
     }
 
     async fn end_of(&self, writer: Writer, until_ms: u64) -> Result<Option<End>> {

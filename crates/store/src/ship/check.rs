@@ -1,11 +1,11 @@
 //! A leader's check that a restore would find what it has shipped. A put that has succeeded proves nothing later,
 //! since a store can be emptied, damaged or swapped.
 //!
-//! It has three parts, whose costs do not grow with the history:
+//! It has four parts, whose costs do not grow with the history:
 //!
 //! - [`find`] looks for the end of the log, a base, the log between them and the events, as a restore does.
-//! - [`scrub`] reads those objects in turn, and checks their hashes. It also reads the ends of earlier writers' logs,
-//!   which a restore compares. Those may be missing or damaged, but must not fail otherwise.
+//! - [`scrub`] reads those objects in turn, and checks their hashes.
+//! - [`compare`] reads the ends of earlier writers' logs once, so that a restore need not.
 //! - [`watch`] sees the next shard's log grow. If all leaders do, they all ship to one store.
 //!
 //! Only "not found" or a wrong hash is a loss, after which the leader ships a new base. Any other error is a doubt.
@@ -27,8 +27,8 @@ use super::{log::Job, now, queue::Shared};
 use crate::{
     Lane,
     bucket::Bucket,
-    layout::{Base, LogName, Segment, WRITERS_COMPARED, Writer},
-    object::{Object, Unsound},
+    layout::{Base, Ends, LogHeader, LogName, Segment, WRITERS_COMPARED, Writer},
+    object::{Object, Unsound, unless_unsound},
 };
 
 /// How often each part does its work.
@@ -37,6 +37,7 @@ const INTERVAL: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause while something has yet to be found.
 const PAUSE: Duration = Duration::from_millis(250);
+const COMPARE_PAUSE_MAX: Duration = Duration::from_secs(600);
 /// For how long a finding holds, if no other follows.
 const VALIDITY: Duration = Duration::from_secs(30);
 /// The events are listed less often once they have many segments: this much later for each.
@@ -67,6 +68,9 @@ pub struct Findings {
     neighbour: Option<Finding>,
     /// Set while a scrub cannot read some object, and tries it again and again.
     unread: Option<Finding>,
+    /// Where earlier writers end, for the log to say, and the doubt while one of those cannot be read.
+    pub ends: Ends,
+    uncompared: Option<Finding>,
     is_lost: bool,
     /// Whether it has lost anything since it was last found whole.
     has_lost: bool,
@@ -118,6 +122,12 @@ impl Finding {
         Self { at, holds, error: None }
     }
 
+    /// One error may be chance, but one that follows an `earlier` is a doubt.
+    fn failed(earlier: Option<Self>, error: &anyhow::Error) -> Self {
+        let (at, holds) = earlier.map_or((now(), true), |it| (it.at, false));
+        Self { at, holds, error: Some(format!("{error:#}")) }
+    }
+
     fn doubt(&self, now: Instant) -> Option<Doubt> {
         let is_stale = self.holds && now > self.at + VALIDITY;
         let why = self.error.clone().or(is_stale.then(|| "the store is slow to read".into()));
@@ -134,6 +144,8 @@ impl Findings {
             own: Finding::new(now, false),
             neighbour: None,
             unread: None,
+            ends: Ends::new(),
+            uncompared: None,
             is_lost: false,
             has_lost: false,
             repeated_loss: None,
@@ -147,6 +159,7 @@ impl Findings {
         [&self.own]
             .into_iter()
             .chain(&self.unread)
+            .chain(&self.uncompared)
             .chain(&self.neighbour)
             .find_map(|it| it.doubt(now))
     }
@@ -199,7 +212,7 @@ pub async fn run(job: &Job, shared: &Shared) {
             watch(shared, *shard, bucket).await;
         }
     };
-    tokio::join!(find(job, shared, &own), scrub(job, shared, &own), watch);
+    tokio::join!(find(job, shared, &own), scrub(job, shared, &own), compare(shared, &own), watch);
 }
 
 async fn find(job: &Job, shared: &Shared, bucket: &Bucket) {
@@ -307,7 +320,6 @@ impl Search {
 
 async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
     let (mut rest, mut bytes) = (Vec::<String>::new(), 0);
-    let (mut compared, mut compared_in) = (Vec::new(), None);
     loop {
         let (era, needed) = {
             let findings = &shared.lock().findings;
@@ -316,24 +328,12 @@ async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
         let Some(name) = rest.pop() else {
             sleep(if needed.names.is_empty() || bytes == 0 { 4 * PAUSE } else { INTERVAL }).await;
             // In a fixed order, leaders that change often would never reach the last.
-            let (era, tip, needed) = {
-                let findings = &shared.lock().findings;
-                (findings.era, findings.tip, findings.needed.clone())
-            };
-            if let Some(tip) = tip.filter(|_| compared_in != Some(era))
-                && let Ok(ends) = last_objects(bucket, WRITERS_COMPARED).await
-            {
-                let others = ends.into_iter().filter(|it| it.writer != tip.name.writer);
-                (compared, compared_in) = (others.map(LogName::path).collect(), Some(era));
-            }
+            let needed = shared.lock().findings.needed.clone();
             (rest, bytes) = (needed.all(), 0);
-            rest.extend(compared.iter().filter(|it| !needed.contains(it)).cloned());
             rest.shuffle(&mut rand::rng());
             continue;
         };
-        let is_needed = needed.contains(&name);
-        let is_compared = compared_in == Some(era) && compared.contains(&name);
-        if !is_needed && !is_compared {
+        if !needed.contains(&name) {
             shared.lock().findings.unread = None;
             continue;
         }
@@ -341,17 +341,12 @@ async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
         let is_read = result.is_ok();
         bytes += result.as_ref().map_or(0, |it| it.bytes().max(SCRUBBED_BYTES_MIN));
         match (&mut shared.lock().findings, result) {
-            (findings, Err(error)) if !is_needed && error.is::<Unsound>() => {
-                findings.unread = None;
-                compared.retain(|it| *it != name);
-            }
             (findings, Err(error)) if findings.era == era && error.is::<Unsound>() => {
                 findings.damaged.extend(segment_of(&name));
                 findings.note_error(job.home.shard, &error);
             }
             (findings, Err(error)) if findings.era == era => {
-                let (at, holds) = findings.unread.take().map_or((now(), true), |it| (it.at, false));
-                findings.unread = Some(Finding { at, holds, error: Some(format!("{error:#}")) });
+                findings.unread = Some(Finding::failed(findings.unread.take(), &error));
                 rest.push(name);
             }
             (findings, _) => findings.unread = None,
@@ -359,6 +354,49 @@ async fn scrub(job: &Job, shared: &Shared, bucket: &Bucket) {
         sleep(if is_read { INTERVAL * (bytes / SCRUB_BYTES) as u32 } else { PROBE_INTERVAL }).await;
         bytes %= SCRUB_BYTES;
     }
+}
+
+/// A deposed leader may write for a while yet, and a copy of the cluster at any time. So it looks again, ever less often.
+async fn compare(shared: &Shared, bucket: &Bucket) {
+    let mut pause = INTERVAL;
+    loop {
+        let (tip, known) = {
+            let findings = &shared.lock().findings;
+            (findings.tip, findings.ends.clone())
+        };
+        let Some(tip) = tip else {
+            sleep(PAUSE).await;
+            continue;
+        };
+        let result = earlier_ends(bucket, tip.name.writer, known).await;
+        let is_read = result.is_ok();
+        match (&mut shared.lock().findings, result) {
+            (findings, Ok(ends)) => (findings.ends, findings.uncompared) = (ends, None),
+            (findings, Err(error)) => {
+                findings.uncompared = Some(Finding::failed(findings.uncompared.take(), &error));
+            }
+        }
+        sleep(if is_read { pause } else { PROBE_INTERVAL }).await;
+        pause = COMPARE_PAUSE_MAX.min(if is_read { 2 * pause } else { pause });
+    }
+}
+
+/// Gives the ends of the writers that a restore would compare with our `own`. It passes over those that are unsound.
+async fn earlier_ends(bucket: &Bucket, own: Writer, known: Ends) -> Result<Ends> {
+    // A folder whose volume is away lists no writers, and what is known must not be dropped for that.
+    let (names, mut ends) = (last_objects(bucket, WRITERS_COMPARED).await?, Ends::new());
+    if !names.iter().any(|it| it.writer == own) {
+        ends.clone_from(&known);
+    }
+    for name in names.into_iter().filter(|it| it.writer != own) {
+        let index = match known.get(&name.hash()) {
+            Some(&index) => Some(index),
+            None => unless_unsound(Object::<LogHeader>::read(bucket, &name.path()).await)?
+                .map(|it| it.header.last.index),
+        };
+        ends.extend(index.map(|it| (name.hash(), it)));
+    }
+    Ok(ends)
 }
 
 async fn watch(shared: &Shared, shard: ShardId, bucket: &Bucket) {

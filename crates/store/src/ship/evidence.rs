@@ -3,7 +3,7 @@
 //! After a reboot, a disk cannot show that it has not gone back. The store is outside every volume.
 
 use std::{
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
@@ -13,8 +13,9 @@ use tollgate_consensus::{Position, Shipped};
 
 use super::home::Home;
 use crate::{
-    Lane,
+    Lane, Url,
     layout::{LogHeader, Writer},
+    lock,
     object::Object,
 };
 
@@ -23,29 +24,42 @@ const PAUSE: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(8);
 
 /// Asks the store until it answers, or until this is dropped.
-pub struct Evidence(Arc<OnceLock<Position>>);
+pub struct Evidence(Arc<Answer>);
+
+/// The last commit that the store has, or why the last try has failed.
+type Answer = Mutex<Option<Result<Position, String>>>;
 
 impl Evidence {
     pub fn seek(home: Home) -> Self {
-        let found = Arc::default();
-        Lane::Log.runtime().spawn(insist(home, Arc::downgrade(&found)));
-        Self(found)
+        let answer = Arc::default();
+        Lane::Log.runtime().spawn(insist(home, Arc::downgrade(&answer)));
+        Self(answer)
     }
 
     pub fn shipped(&self) -> Shipped {
-        self.0.get().map_or(Shipped::Unread, |&it| Shipped::Through(it))
+        match *lock(&self.0) {
+            Some(Ok(last)) => Shipped::Through(last),
+            Some(Err(_)) | None => Shipped::Unread,
+        }
+    }
+
+    pub fn error(&self) -> Option<String> {
+        lock(&self.0).clone()?.err()
     }
 }
 
-async fn insist(home: Home, found: Weak<OnceLock<Position>>) {
-    for attempt in 0.. {
+async fn insist(home: Home, answer: Weak<Answer>) {
+    let root = Url::recorded(&home.target.url).map(|it| it.root()).unwrap_or_default();
+    loop {
         sleep(PAUSE).await;
-        let Some(found) = found.upgrade() else { return };
-        match last_commit(&home).await {
-            Ok(last) => return found.set(last).expect("nobody else sets it"),
-            Err(error) if attempt == 0 => tracing::warn!(
+        let Some(answer) = answer.upgrade() else { return };
+        let result = last_commit(&home).await.map_err(|it| format!("the store {root}: {it:#}"));
+        let is_first = lock(&answer).replace(result.clone()).is_none();
+        match result {
+            Ok(_) => return,
+            Err(error) if is_first => tracing::warn!(
                 shard = home.shard,
-                error = format!("{error:#}"),
+                error,
                 "cannot check the disks against the store, so lost_after_ms has to wait"
             ),
             Err(_) => {}

@@ -117,6 +117,7 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
         }
     }
     shared.lock().stored_event = chain.footing.bases.last().map(|it| it.last_event);
+    shared.lock().findings.ends = chain.footing.ends.clone();
     let mut bases = JoinSet::new();
     loop {
         shared.lock().next = Some(chain.next);
@@ -149,6 +150,7 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
             let writer = Writer { number: number + 1, ..chain.next.writer };
             chain.next = LogName { writer, number: 0 };
         }
+        chain.footing.ends = shared.lock().findings.ends.clone();
         let was_restorable = !chain.footing.bases.is_empty();
         chain.write(&job, shared, &bucket, items).await;
 
@@ -217,6 +219,7 @@ impl Chain {
             match Object::<LogHeader>::read(&bucket, &name.path()).await {
                 Ok(Object { header, .. }) => {
                     (chain.last, chain.footing) = (Some((name, header.last)), header.footing);
+                    chain.footing.ends.insert(name.hash(), header.last.index);
                 }
                 Err(error) if error.is::<Unsound>() => tracing::warn!("{error}"),
                 Err(error) => return Err(error),
@@ -243,7 +246,8 @@ impl Chain {
 
     /// Writes the next object, however long that takes.
     async fn write(&mut self, job: &Job, shared: &Shared, bucket: &Bucket, items: Vec<Item>) {
-        let (name, header) = (self.next.path(), self.extend(&items, job));
+        let (name, mut header) = (self.next.path(), self.extend(&items, job));
+        header.successor = shared.lock().successor.clone();
         let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..]));
         let bytes = object::seal(bucket, &name, &header, body, job.home.target.key_bytes());
         drop(items);
@@ -280,6 +284,7 @@ impl Chain {
             idle_ms: last.idle.map(|it| it.as_millis() as u64),
             led_index: job.led_index,
             earlier_leaders,
+            successor: None,
             footing: footing.clone(),
         }
     }

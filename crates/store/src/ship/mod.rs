@@ -19,10 +19,10 @@ use std::{
 
 use tokio::task::JoinHandle;
 use tollgate_consensus::{Position, Shipped};
-use tollgate_ledger::{Books, Nonce, Stretch};
+use tollgate_ledger::{Books, Nonce, Stretch, VERSION_20};
 use tollgate_replica::{Replica, Slice};
 use tollgate_storage::DiskArchive;
-use tollgate_wire::{Node, StoreTarget};
+use tollgate_wire::{Node, StoreStatus, StoreTarget};
 
 use self::{
     evidence::Evidence,
@@ -132,6 +132,8 @@ impl Shipments {
             self.evidence.extend(sought.remove_entry(&replica.node()));
             let shipped = self.shipped(replica);
             replica.set_shipped(shipped);
+            let evidence = self.evidence.get(&replica.node()).and_then(Option::as_ref);
+            replica.set_unread_log(evidence.and_then(Evidence::error));
             let target = if ships(replica) { replica.store() } else { None };
             let mut shipment = earlier.remove(&replica.node());
             let is_same_term = |it: &Shipment| it.queued.has_leader_of(replica.applied());
@@ -141,6 +143,8 @@ impl Shipments {
             {
                 // A later leader's entries are that one's to ship.
                 if goes_on {
+                    let url = replica.store().map(|it| it.url).unwrap_or_default();
+                    over.shared.lock().successor = Some(url).filter(|it| *it != over.target.url);
                     over.idle_at = None;
                     over.queue(now, replica, room, true);
                     self.seen_to.insert(replica.node(), replica.applied());
@@ -192,6 +196,22 @@ impl Shipments {
 /// The time, which a test may have paused.
 fn now() -> Instant {
     if cfg!(test) { tokio::time::Instant::now().into_std() } else { tollgate_wire::clock::now() }
+}
+
+/// What the books should say of the store's lag, if not what they have `recorded`. A later leader goes on from that.
+fn lag_to_record(status: &StoreStatus, now_ms: u64, recorded_ms: u64) -> Option<u64> {
+    let is_behind = status.lag_ms > StoreStatus::LAG_MS_MAX;
+    let from_ms = now_ms.saturating_sub(status.lag_ms).max(1);
+    if recorded_ms == 0 {
+        is_behind.then_some(from_ms)
+    } else if !status.is_restorable {
+        // This leader may not have seen the store work yet, and then knows only of its own term.
+        None
+    } else if is_behind {
+        (from_ms > recorded_ms + StoreStatus::LAG_MS_MAX).then_some(from_ms)
+    } else {
+        Some(0)
+    }
 }
 
 /// The index with which the term of the `applied` entry began, or else that entry's own.
@@ -253,7 +273,13 @@ impl Shipment {
         if let Some(asker) = wants_books {
             _ = asker.send(Frozen { position: replica.applied(), books: replica.books().clone() });
         }
-        replica.set_store_status(Some(self.shared.status(now, &self.target)));
+        let status = self.shared.status(now, &self.target);
+        let (recorded_ms, version) =
+            (replica.books().store_lags_from_ms(), replica.books().version());
+        if let Some(shelving) = replica.shelving().filter(|_| version >= VERSION_20) {
+            shelving.lags_from_ms = lag_to_record(&status, shelving.wall_ms, recorded_ms);
+        }
+        replica.set_store_status(Some(status));
     }
 
     /// An idle shard says so now and then, since a restore could not tell it from one that cannot write.

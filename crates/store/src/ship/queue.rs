@@ -68,6 +68,8 @@ pub struct State {
     /// An empty item at the end of all that has been queued.
     mark: Item,
     pub has_ended: bool,
+    /// Set if it ends because the cluster has [left this store](crate::layout::LogHeader::successor).
+    pub successor: Option<String>,
     /// The number of the books' last event, and of the last that they have forgotten.
     pub last_event: u64,
     pub forgotten: u64,
@@ -96,6 +98,7 @@ impl Shared {
             queued_bytes: 0,
             mark,
             has_ended: false,
+            successor: None,
             last_event: books.last_event(),
             forgotten: books.horizon().forgotten(),
             wants_books: None,
