@@ -9,7 +9,6 @@ use tempfile::TempDir;
 use tollgate_consensus::Entry;
 use tollgate_ledger::{Amount, Batch, Kind, Op, Reason, ShardId, Stage, Transfer, VERSION_19};
 use tollgate_replica::short_nonce;
-use tollgate_wire::StoreStatus;
 
 use super::*;
 use crate::{
@@ -186,6 +185,10 @@ impl Cluster {
         result.unwrap_or_else(|error| panic!("{what}: the store is current, but {error:#}"));
     }
 
+    fn log_of(&self, folder: &str) -> Vec<String> {
+        self.store.state().objects.keys().filter(|it| it.contains(folder)).cloned().collect()
+    }
+
     /// One of the latest objects in some shard's folder of this kind, or any segment of events.
     fn pick(&self, dice: &mut StdRng) -> Option<String> {
         let kind = *["log", "books", "events"].choose(dice)?;
@@ -210,6 +213,7 @@ async fn a_store_is_current_only_if_it_can_be_restored_and_always_gets_there() {
     two_stores_at_one_url_are_not_current().await;
     a_deposed_leader_that_writes_late_makes_no_second_history().await;
     a_store_that_refuses_an_earlier_leaders_log_is_not_current().await;
+    an_earlier_leaders_log_may_be_archived().await;
 }
 
 /// Bugs 543 and 545.
@@ -312,16 +316,36 @@ async fn a_deposed_leader_that_writes_late_makes_no_second_history() {
     assert!(error.to_string().contains("two histories"), "a stranger has written, and {error}");
 }
 
-/// Bug 607. A restore reads the end of that log, in case it is a second history.
+/// Bug 607.
+async fn an_earlier_leaders_log_may_be_archived() {
+    let mut cluster = Cluster::new(0, None);
+    for _ in 0..3 {
+        cluster.await_current("at first").await;
+        cluster.shards[0].elect(cluster.store.target(), cluster.at_ms);
+    }
+    let names = cluster.log_of("shard-0-of-2/log/");
+    cluster.live(200).await;
+    cluster.store.state().refused.extend(names);
+    cluster.shards[0].elect(cluster.store.target(), cluster.at_ms);
+    cluster.live(60).await;
+    cluster.await_current("once those logs are archived").await;
+    let url = cluster.store.url.clone();
+    let restore = move || Source::open(&url, Choice::default())?.moment(None).map(drop);
+    std::thread::spawn(restore).join().unwrap().unwrap();
+}
+
+/// Bug 607. No leader has read the last object of that log, so it may be of a second history.
 async fn a_store_that_refuses_an_earlier_leaders_log_is_not_current() {
     let mut cluster = Cluster::new(0, None);
     cluster.await_current("at first").await;
     cluster.shards[0].elect(cluster.store.target(), cluster.at_ms);
     cluster.live(200).await;
-    let mut old = Vec::from_iter(cluster.store.state().objects.keys().cloned());
-    old.retain(|it| it.contains("shard-0-of-2/log/000001-"));
+    let mut old = cluster.log_of("shard-0-of-2/log/000001-");
+    let folder = old[0].rsplit_once('/').unwrap().0;
+    old.push(format!("{folder}/{:09}", old.len()));
+    cluster.store.state().objects.insert(old[old.len() - 1].clone(), "later".into());
     cluster.store.state().refused.extend(old.clone());
-    cluster.live(60).await;
+    cluster.live(200).await;
     let status = cluster.shards[0].status();
     assert!(!cluster.is_current(), "{status:?}");
     assert!(status.unverified.unwrap().contains("log/000001-"));
