@@ -38,12 +38,12 @@ def post(dev, path, **body):
     raise AssertionError(answer)
 
 
-def issue_until_forgotten(dev):
-    """Gives the ID of an issue to wallet 1, once the replicas have forgotten all before it."""
+def issue_until_forgotten(dev, wallet=1):
+    """Gives the ID of an issue, once the replicas have forgotten all before it."""
     answers = []
     # An event is a little younger than its key.
     for _ in range(2):
-        answer, resend = post(dev, "issues", to=1, amount=5)
+        answer, resend = post(dev, "issues", to=wallet, amount=5)
         wait_until("its key is too old", lambda it=resend: it().json().get("code") == "expired")
         answers.append(answer)
     return answers[0]["id"]
@@ -80,3 +80,58 @@ def test_history_is_served_after_its_store_has_moved_twice(start, tmp_path):
         named = f"in the earlier store {second}"
         status = partial(httpx.get, f"{dev.url}/v1/status", timeout=PATIENCE_S)
         wait_until("the status names it", lambda: named in str(status().json()["warnings"]))
+
+
+def test_history_is_served_after_its_store_was_detached(start, tmp_path):
+    first, second = (tmp_path / it for it in ["first", "second"])
+
+    def get(dev, path, **query):
+        return httpx.get(f"{dev.url}/v1/{path}", params=query, timeout=PATIENCE_S)
+
+    def history(dev, name):
+        """What is known of the time until `ended_ms`."""
+        answers = [dev.run(BINARY, "statement", it, f"--until={ended_ms}") for it in "123"]
+        for order in ["newest", "oldest"]:
+            query = {"to_ms": ended_ms, "order": order, "limit": 2}
+            while True:
+                answers.append(page := get(dev, "wallets/1/history", **query).json())
+                if not page["next"]:
+                    break
+                query["cursor"] = page["next"]
+        answers += [get(dev, f"wallets/{it}", at_ms=ended_ms).json() for it in "124"]
+        answers += [get(dev, f"transfers/{it}").json() for it in ids]
+        dev.run(BINARY, "export", str(tmp_path / name), f"--until={ended_ms}")
+        return answers, [it.read_text() for it in sorted((tmp_path / name).iterdir())]
+
+    def now_ms():
+        return get(dev, "status").json()["at_ms"]
+
+    with start("--shards=2", *SHAPE, f"--store={first.as_uri()}") as dev:
+        dev.run(BINARY, "wallet", "open", "1", "2", "3", "4")
+        ids = [post(dev, "issues", to=1, amount=100)[0]["id"]]
+        for payee, amount in [(2, 7), (3, 8), (2, 1_000)]:
+            payment = {"from": 1, "to": payee, "amount": amount, "tier": "safe"}
+            ids.append(post(dev, "transfers", **payment)[0]["id"])
+        issue_until_forgotten(dev)
+        ended_ms = now_ms()
+        issue_until_forgotten(dev)
+        before = history(dev, "before")
+        assert all(it in before[0][0] for it in ids[:3]) and ids[1] in before[1][1]
+
+        dev.run(BINARY, "store", "detach")
+        unstored = [issue_until_forgotten(dev, wallet) for wallet in [1, 2]]
+        for id in unstored:
+            wait_until("it is forgotten", lambda it=id: get(dev, f"transfers/{it}").is_client_error)
+        late_ms = now_ms()
+
+    with start() as dev:
+        assert history(dev, "detached") == before
+        # Nothing is made up for the gap, in which that payment may have been refunded.
+        assert get(dev, "wallets/1/history", from_ms=ended_ms, to_ms=late_ms).status_code == 410
+        refund = {"from": 2, "to": 1, "amount": 1, "refund_of": ids[1]}
+        assert post(dev, "transfers", **refund)[0]["reason"] == "payment_expired"
+
+        dev.run(BINARY, "store", "attach", second.as_uri())
+        later = issue_until_forgotten(dev)
+        assert get(dev, f"transfers/{later}").json()["status"] == "completed"
+        assert history(dev, "attached") == before

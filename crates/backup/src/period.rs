@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tollgate_client::{Client, Forks};
 use tollgate_ledger::{Books, Event, Period, ShardId, Span};
-use tollgate_wire::{Refusal, Reply, Request, durable};
+use tollgate_wire::{Cursor, Refusal, Reply, Request, durable};
 
 use crate::{
     Backup,
@@ -160,7 +160,7 @@ pub(crate) async fn each_event(
     (start, through): (u64, u64),
     mut take: impl FnMut(u64, &Event) -> Result<()>,
 ) -> Result<()> {
-    let mut cursor = after(start);
+    let mut cursor = Cursor::in_span(start);
     while cursor.event < through {
         let page = fetch_page(client, shard, through, cursor).await?;
         let (events, next) = page.context(EventsGone)?;

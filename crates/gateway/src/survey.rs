@@ -286,6 +286,8 @@ pub fn idle_follower() -> ReplicaStatus {
         settings: Default::default(),
         overridden: Vec::new(),
         store: None,
+        unread_history: None,
+        unread_log: None,
         versions: Default::default(),
         leader: None,
         counters: Default::default(),

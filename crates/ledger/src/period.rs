@@ -82,11 +82,13 @@ impl Fall {
     fn search(books: &Books, shelf: Option<&Shelf>, at_ms: u64) -> Option<Self> {
         let Front { setbacks, last_event, clock_ms, horizon, .. } = &books.front;
         let mut peaks = setbacks.iter().copied().chain([(*last_event, *clock_ms)]);
-        let (high, _) = peaks.find(|&(_, peak_ms)| peak_ms >= at_ms)?;
+        let (mut high, _) = peaks.find(|&(_, peak_ms)| peak_ms >= at_ms)?;
         let (mut forgotten, mut until_ms) = (horizon.forgotten(), books.forgotten_until_ms());
         // A recent time must not depend on the store, unless a clock that was ahead had reached it long ago.
-        if let Some(shelf) = shelf.filter(|_| at_ms < until_ms || high <= forgotten) {
+        let is_closed = shelf.is_some_and(|it| it.through < forgotten);
+        if let Some(shelf) = shelf.filter(|_| is_closed || at_ms < until_ms || high <= forgotten) {
             (forgotten, until_ms) = (shelf.after, shelf.times_from_ms);
+            high = if is_closed { high.min(shelf.through) } else { high };
         }
         let is_old = forgotten > 0 && at_ms < until_ms;
         Some(Self {
@@ -122,9 +124,11 @@ impl Books {
         activates.then(|| Op::Setbacks(self.front.setbacks.clone()))
     }
 
-    /// Begins to look for the events of a period. One without a start has all that is not [gone](Self::gone).
+    /// Begins to look for the events of a period. One without a start has all that is not [gone](Self::gone), or
+    /// begins with the closed shelf that it ends on.
     pub fn search_span(&self, period: Period) -> SpanSearch {
-        self.search_span_with(self.shelf(), period)
+        let closed = period.to_ms.and_then(|it| self.closed_shelf_until(it));
+        self.search_span_with(closed.or(self.shelf()), period)
     }
 
     /// Does what [`Self::search_span`] does, for a caller that has only the events which are not forgotten.

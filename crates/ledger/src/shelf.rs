@@ -64,6 +64,22 @@ impl Books {
         &self.horizon().closed_shelves
     }
 
+    /// The shelf, closed or not, that has the event with this number, if that is forgotten.
+    pub fn shelf_with(&self, event: u64) -> Option<&Shelf> {
+        let mut all = self.shelf().into_iter().chain(self.closed_shelves());
+        all.find(|it| it.after < event && event <= it.through.min(self.horizon().forgotten()))
+    }
+
+    /// The first closed shelf that reaches as far as this time.
+    pub fn closed_shelf_until(&self, at_ms: u64) -> Option<&Shelf> {
+        self.closed_shelves().iter().find(|it| at_ms <= it.until_ms)
+    }
+
+    /// The closed shelf that has the outcome of `id`, if any has.
+    pub fn closed_shelf_of(&self, id: &TransferId) -> Option<&Shelf> {
+        self.closed_shelf_until(id.key.date_ms() + 1).filter(|_| !self.can_recall(id))
+    }
+
     /// Ends the shelf if events have been forgotten beyond it. Before version 20, it is then given up.
     pub(crate) fn close_outrun_shelf(&mut self) {
         let keeps = self.version() >= VERSION_20;
@@ -126,11 +142,16 @@ impl Books {
     /// Takes the text of an [`Op::Store`](crate::Op::Store), which is empty if the store is detached.
     pub(crate) fn set_store(&mut self, text: &str) {
         (self.front.store, self.front.store_lags_from_ms) = (Some(text.into()), 0);
+        let (last_event, now_ms, version) = (self.last_event(), self.clock_ms(), self.version());
         if !text.is_empty() {
             // Before version 19 there is no shelf to open.
             _ = self.shelve(&ShelfStep::Open);
         } else if let Some(shelf) = &mut self.front.horizon.shelf {
             shelf.is_growing = false;
+            // A shard that has nothing to store does not record how the time goes on.
+            if shelf.through == last_event && version >= VERSION_20 {
+                shelf.until_ms = shelf.until_ms.max(now_ms);
+            }
         }
     }
 
@@ -192,9 +213,12 @@ impl Query {
         match self {
             Self::Transfer(id) => Some((id, None)),
             Self::Refunds(payment) => Some((&payment.transfer, Some(payment.index()))),
-            Self::Events { .. } | Self::History { .. } | Self::Span(_) | Self::Markers { .. } => {
-                None
-            }
+            Self::Events { .. }
+            | Self::History { .. }
+            | Self::Span(_)
+            | Self::Markers { .. }
+            | Self::Last { .. }
+            | Self::Ended(_) => None,
         }
     }
 }

@@ -60,6 +60,8 @@ impl CountingArchive {
             | Query::History { .. }
             | Query::Span(_)
             | Query::Refunds(_)
+            | Query::Last { .. }
+            | Query::Ended(_)
             | Query::Markers { .. } => query.first(),
         }
     }

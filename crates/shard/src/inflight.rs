@@ -580,7 +580,7 @@ fn tell_outcome(
 
 /// Whether a lookup of `id` needs the shelf. An active hold is in the books, however old its key.
 pub(crate) fn is_only_on_shelf(books: &Books, id: &TransferId) -> bool {
-    books.is_shelved(id) && books.hold(id).is_none()
+    (books.is_shelved(id) || books.closed_shelf_of(id).is_some()) && books.hold(id).is_none()
 }
 
 /// Answers such a lookup from the `events` of its ID.

@@ -56,11 +56,21 @@ pub struct Shelving {
     pub lags_from_ms: Option<u64>,
 }
 
-/// Whether only the shelf can answer `query`, which is about the events of a range or of a wallet.
+/// Whether only a shelf can answer `query`, which is about the events of a range or of a wallet.
 pub(crate) fn is_for_shelf(books: &Books, query: &Query) -> bool {
-    let first =
-        if let Query::Markers { after, .. } = query { Some(after + 1) } else { query.first() };
-    first.is_some_and(|it| books.gone() < it && it <= books.horizon().forgotten())
+    query.topic().is_none() && shelf_for(books, query).is_some()
+}
+
+fn shelf_for<'a>(books: &'a Books, query: &Query) -> Option<&'a Shelf> {
+    match query {
+        Query::Transfer(_) | Query::Refunds(_) => books.shelf(),
+        Query::Ended(id) => books.closed_shelf_of(id),
+        Query::Markers { after, .. } => books.shelf_with(after + 1),
+        Query::Last { through, .. } => books.shelf_with(*through),
+        Query::Events { .. } | Query::History { .. } | Query::Span(_) => {
+            books.shelf_with(query.first()?)
+        }
+    }
 }
 
 /// Work that waits for the store.
@@ -82,7 +92,7 @@ impl<T> Fetches<T> {
         query: Query,
         work: T,
     ) -> Result<(), (T, Refusal)> {
-        let Some((reader, shelf)) = shelving.reader.as_ref().zip(books.shelf()) else {
+        let Some((reader, shelf)) = shelving.reader.as_ref().zip(shelf_for(books, &query)) else {
             return Err((work, Refusal::Undecided));
         };
         if self.waiting.len() == WAITING_MAX {

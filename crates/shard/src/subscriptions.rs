@@ -67,12 +67,18 @@ impl Reader {
         self.cursor.event >= books.last_event()
     }
 
+    /// The terms of a closed shelf cannot be looked up, and a gap follows it. So it is no place for a stream.
+    fn is_on_closed_shelf(&self, books: &Books) -> bool {
+        let event = self.cursor.event;
+        self.cursor.is_in_span() && event < books.gone() && books.shelf_with(event + 1).is_some()
+    }
+
     /// Refuses it if its last event is not one of these books and never will be, or if the next is
     /// forgotten. Gives the number of an event that must be read before that can be said.
     fn check(&mut self, books: &Books) -> Result<Option<u64>, Refusal> {
         let Cursor { event, term, nonce, .. } = self.cursor;
         let forgotten = books.gone();
-        if self.is_checked && event >= forgotten {
+        if (self.is_checked && event >= forgotten) || self.is_on_closed_shelf(books) {
             return Ok(None);
         }
         let sought = event.max(forgotten);
@@ -278,8 +284,13 @@ impl Subscriptions {
         if reader.dismissals < self.dismissals {
             return Ok(Some(Reply::Feed(Feed::empty(reader.cursor))));
         }
+        let is_on_closed_shelf = reader.is_on_closed_shelf(cx.books);
         let Some(stretch) = reader.take(cx, events, cost) else { return Ok(None) };
         let items = self.page(cx, stretch, reader, cost);
+        if is_on_closed_shelf {
+            reader.cursor =
+                Cursor { notice: reader.cursor.notice, ..Cursor::in_span(reader.cursor.event) };
+        }
         let is_over = !items.is_empty() || reader.until <= cx.now;
         let names = cx.books.token_names(items.iter().filter_map(|item| match item {
             FeedItem::Event(_, event) => Some(event.by),

@@ -87,6 +87,8 @@ pub fn status(leader: LeaderStatus) -> ReplicaStatus {
         settings: Default::default(),
         overridden: Vec::new(),
         store: None,
+        unread_history: None,
+        unread_log: None,
         node: Node { shard: 0, seat: 0 },
         role: Role::Leader,
         leadership: Leadership::default(),

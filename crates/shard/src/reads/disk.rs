@@ -65,6 +65,8 @@ fn cost(query: &Query) -> Cost {
         // The archive goes on beyond one step only for as long as that is quick.
         Query::History { limit, .. } => LINK_COST * limit.min(STEP_EVENTS),
         Query::Span(_) => LINK_COST * STEP_EVENTS,
-        Query::Transfer(_) | Query::Refunds(_) => LOOKUP_COST,
+        Query::Transfer(_) | Query::Refunds(_) | Query::Last { .. } | Query::Ended(_) => {
+            LOOKUP_COST
+        }
     }
 }

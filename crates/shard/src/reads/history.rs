@@ -24,6 +24,17 @@ const PASSED_MAX: usize = 256;
 /// What an event takes in memory, with the longest keys.
 const EVENT_BYTES: usize = 256;
 
+/// Which events a walk may read.
+#[derive(Clone, Copy)]
+pub(crate) enum Reach {
+    /// Those that are not forgotten.
+    Recent,
+    /// Also those on the shelf.
+    Shelved,
+    /// Those of the closed shelf that it begins on. Its floor is there too.
+    Closed,
+}
+
 /// A walk back through one wallet's events, as far as they are kept.
 pub(crate) struct HistoryRead {
     wallet: WalletId,
@@ -31,8 +42,7 @@ pub(crate) struct HistoryRead {
     next: u64,
     /// It goes no further back than to the event after this one.
     floor: u64,
-    /// Whether it keeps off the shelf.
-    is_only_recent: bool,
+    reach: Reach,
     passed: usize,
     events: Vec<(u64, Event)>,
 }
@@ -67,18 +77,26 @@ impl HistoryRead {
             limit: limit.min(PAGE_EVENTS_MAX).into(),
             next,
             floor,
-            is_only_recent: false,
+            reach: Reach::Shelved,
             passed: 0,
             events: Vec::new(),
         }
     }
 
     pub fn only_recent(self) -> Self {
-        Self { is_only_recent: true, ..self }
+        self.reaching(Reach::Recent)
+    }
+
+    pub(super) fn reaching(self, reach: Reach) -> Self {
+        Self { reach, ..self }
     }
 
     fn floor(&self, books: &Books) -> u64 {
-        self.floor.max(if self.is_only_recent { books.horizon().forgotten() } else { books.gone() })
+        self.floor.max(match self.reach {
+            Reach::Recent => books.horizon().forgotten(),
+            Reach::Shelved => books.gone(),
+            Reach::Closed => 0,
+        })
     }
 
     /// The events that its next step needs, unless the page is complete.

@@ -148,6 +148,9 @@ impl Reads {
                 Task::Statement(read) => read.query(cx.books),
                 Task::Span(read) => read.query(),
                 Task::Feed(reader) => feed_query(reader),
+                Task::Recall(id, _) if cx.books.closed_shelf_of(id).is_some() => {
+                    Some(Query::Ended(id.clone()))
+                }
                 Task::Recall(id, _) => Some(Query::Transfer(id.clone())),
                 // A ticket is how a payer hears of a revert, so it does not queue behind readers.
                 Task::Request(Request::Lookup { id, ticket: None, .. } | Request::Void(id)) => {

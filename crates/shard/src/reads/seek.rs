@@ -32,6 +32,11 @@ impl Place {
         Self { event: wallet.last_event, balance, may_have_owed }
     }
 
+    /// Another place in the same chain.
+    pub fn at(self, event: u64, balance: Signed) -> Self {
+        Self { event, balance, ..self }
+    }
+
     /// The balance before an event of this place's `wallet`, given that `after` it.
     pub fn before(
         &self,

@@ -31,7 +31,7 @@ pub(super) struct Shortcut {
 impl Reader {
     /// The seek of its shortcut, which begins now if it is worth one.
     pub(super) fn seek(&mut self, books: &Books, shortcuts: &Arc<()>) -> Option<&Seek> {
-        if self.shortcut.is_none() && !self.has_lost_shortcut {
+        if self.shortcut.is_none() && !self.has_lost_shortcut && self.cursor.event >= books.gone() {
             let (id, after) = (self.wallet?, self.cursor.event);
             let (wallet, through) = (books.wallet(id)?, books.end_of_term(after)?);
             let is_far = through.saturating_sub(after) > PAGE_EVENTS as u64

@@ -3,7 +3,8 @@
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use tollgate_ledger::{
-    Event, Fact, Marker, Query, SpanSearch, TokenId, Topic, WalletId, shared_chain,
+    Event, Fact, Marker, Query, Signed, SpanSearch, Step, TokenId, Topic, TransferId, WalletId,
+    shared_chain,
 };
 
 use super::{
@@ -16,6 +17,9 @@ use super::{
 /// A month's volumes are read at once. A shard has about three a day at the national target.
 const AT_ONCE_MS: u64 = 32 * DAY_MS;
 const VOLUMES_AT_ONCE: usize = 128;
+
+/// How many of its payer's events are searched for the end of a payment.
+const SETTLING_ROWS_MAX: usize = 1 << 16;
 
 type Numbered = Vec<(u64, Event)>;
 
@@ -39,6 +43,14 @@ impl Volumes {
                 }
                 Ok(Vec::new())
             }
+            Query::Last { wallet, through, ref found } => {
+                let Some((last, balance)) = self.last(wallet, through).await? else {
+                    return Ok(Vec::new());
+                };
+                found.get_or_init(|| vec![Marker::new(wallet, (last.0, &last.1), balance)]);
+                Ok(vec![last])
+            }
+            Query::Ended(ref id) => self.ended(id).await,
             Query::Transfer(_) | Query::Refunds(_) => {
                 self.about(query.topic().expect("these have one")).await
             }
@@ -182,6 +194,64 @@ impl Volumes {
             }
         }
         Ok(markers)
+    }
+
+    /// The wallet's last event through this number, and its balance then.
+    async fn last(&self, wallet: WalletId, through: u64) -> Result<Option<((u64, Event), Signed)>> {
+        let (volumes, key) = (self.between(0, through).await?, (wallet.get(), through));
+        let (earlier, last) = volumes.split_at(volumes.len().saturating_sub(1));
+        for some in Vec::from_iter(months(last.iter()).chain(months(earlier.iter().rev()))) {
+            let fetches = some.iter().map(|it| self.pieces.group(it, Table::Entries, key));
+            for group in join_all(Vec::from_iter(fetches)).await {
+                let Some((rows, _)) = group? else { continue };
+                if let Some(row) = rows.iter().rfind(|it| it.key.0 == key.0 && it.key <= key) {
+                    return Ok(Some(((row.key.1, row.event()?), row.balance)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The events of a transfer, unless some part of it may have been in escrow as the shelf ends.
+    async fn ended(&self, id: &TransferId) -> Result<Numbered> {
+        let step_of = |event: &Event| match &event.fact {
+            Fact::Transfer { transfer, step, .. } if transfer.id == *id => {
+                Some((transfer.leg().map(|it| it.index), step.clone()))
+            }
+            _ => None,
+        };
+        let (events, mut unended) = (self.about((id, None)).await?, Vec::new());
+        for (_, event) in events.iter().rev() {
+            match step_of(event) {
+                Some((leg, Step::Debited(_))) => unended.push(leg),
+                Some((leg, Step::Refunded(_))) => unended.retain(|it| *it != leg),
+                _ => {}
+            }
+        }
+        let Some(&(first, _)) = events.last() else { return Ok(events) };
+        // The legs of a split are consecutive, and the shelf may end among them.
+        let legs = events.last().and_then(|it| match &it.1.fact {
+            Fact::Transfer { transfer, .. } => transfer.leg(),
+            _ => None,
+        });
+        if legs.is_some_and(|it| !self.has(first + u64::from(it.count) - 1)) {
+            return Ok(Vec::new());
+        }
+        let mut rows_left = SETTLING_ROWS_MAX;
+        for volume in self.between(first - 1, u64::MAX).await? {
+            if unended.is_empty() || rows_left == 0 {
+                break;
+            }
+            let take = |row: &Row| {
+                if let Some((leg, Step::Settled)) = step_of(&row.event()?) {
+                    unended.retain(|it| *it != leg);
+                }
+                rows_left -= 1;
+                Ok(!unended.is_empty() && rows_left > 0)
+            };
+            self.scan((&volume, Table::Entries), (id.wallet.get(), first), take).await?;
+        }
+        Ok(if unended.is_empty() { events } else { Vec::new() })
     }
 
     /// Events that lead `search` as the true ones would. Only their times mean anything.
