@@ -4,7 +4,7 @@ use std::{collections::HashSet, path::Path, sync::Mutex};
 
 use anyhow::{Result, ensure};
 use tollgate_client::Forks;
-use tollgate_ledger::{Event, Fact, PartId, ShardId, Step, Transfer, WalletId, WalletVersions};
+use tollgate_ledger::{Event, Fact, Op, PartId, ShardId, Step, Transfer, WalletId, WalletVersions};
 use tollgate_store::{Replayed, Source};
 
 use crate::{
@@ -33,6 +33,8 @@ pub struct Later {
     pub end_ms: Option<u64>,
     /// Whether a follower has outlived that without a leader.
     pub has_stood_still: bool,
+    /// What such followers held beyond the log, and had not heard to be committed.
+    pub held: Option<Result<Vec<Op>>>,
     /// The rows that the restored cluster has paid and has no record of, each after its hold.
     pub unrecorded: Vec<(Transfer, Transfer)>,
     /// The wallets' versions at the end of the log, unless a moment was chosen.
@@ -133,7 +135,9 @@ fn read(
     }
     let (escrow_steps, has_ended) = escrow.finish();
     let (end_ms, has_stood_still) = (Some(ends.newest_ms), ends.has_stood_still);
-    Ok((Later { escrow_steps, end_ms, has_stood_still, unrecorded, versions }, has_ended))
+    let is_chosen = matches!(sought, Sought::EndsOfEscrow { .. });
+    let held = (!is_chosen).then(|| source.held_ops(&ends));
+    Ok((Later { escrow_steps, end_ms, has_stood_still, held, unrecorded, versions }, has_ended))
 }
 
 /// What the shards' replays have given.

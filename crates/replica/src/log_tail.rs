@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use tollgate_consensus::{Entry, Position};
-use tollgate_ledger::{Books, Commit};
+use tollgate_ledger::{Batch, Books, Commit};
 use tollgate_wire::Cluster;
 
 /// A slice ends after this much of the log's time, or at this size.
@@ -17,7 +17,7 @@ const SLICES_MAX: usize = 8;
 /// A slice's memory is used again unless it is this many times as much as any that is kept needs.
 const SPARE_SLACK: usize = 4;
 
-/// Consecutive committed entries.
+/// Consecutive entries.
 #[derive(Clone, Debug)]
 pub struct Slice {
     /// The entry before the first.
@@ -40,6 +40,22 @@ impl Slice {
         let witnessed = (0..books.shards()).map(|it| books.channel(it).peer_commit()).collect();
         let [after_ms, first_ms, last_ms] = [books.clock_ms(); 3];
         Self { after, witnessed, last: after, after_ms, first_ms, last_ms, bytes: Vec::new() }
+    }
+
+    /// One with as many of these `entries` as follow `after` without a gap, and fit.
+    pub(crate) fn following<'a>(
+        after: Position,
+        books: &Books,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) -> Self {
+        let mut slice = Self::empty(after, books);
+        for (index, entry) in (after.index + 1..).zip(entries) {
+            if entry.position.index != index || slice.bytes.len() >= SLICE_BYTES_MAX {
+                break;
+            }
+            slice.push(entry, Batch::decode(&entry.data).map_or(slice.last_ms, |it| it.at_ms));
+        }
+        slice
     }
 
     /// The entries in such [bytes](Self::bytes), unless those are malformed.

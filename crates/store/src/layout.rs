@@ -5,6 +5,7 @@
 //!     log/NUMBER-TERM-NONCE/000012/012345   one leader's log, in folders of a thousand objects
 //!     books/INDEX-TERM-NONCE/0              a base's pages, in parts
 //!     events/AFTER-HASH-LAST-HASH           a segment of the history
+//!     held/TERM-INDEX-NONCE-AFTER           entries that a follower held as it lost its leader
 //! ```
 //!
 //! After a doubling, each half begins a folder, which goes on from its parent's. Nothing is copied.
@@ -224,6 +225,34 @@ pub struct Footing {
 
 /// The index of the last entry in some objects of the log, by [their names](LogName::hash).
 pub type Ends = BTreeMap<u64, u64>;
+
+/// Names the entries that a follower has held without hearing whether they had committed. Its body is the bytes of a
+/// [`Slice`](tollgate_replica::Slice). They are never applied, and nothing rests on them.
+#[derive(Clone, Copy)]
+pub struct Held {
+    /// The index before the first, and the last.
+    pub after: u64,
+    pub last: Position,
+}
+
+impl Held {
+    pub fn path(self) -> String {
+        let Position { term, index, nonce } = self.last;
+        format!("held/{term}-{index:012}-{nonce:016x}-{:012}", self.after)
+    }
+
+    pub async fn list(shard: &Bucket) -> Result<Vec<Self>> {
+        let parse = |name: &String| {
+            let [term, index, nonce, after] = name.split('-').collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let (term, index) = (term.parse().ok()?, index.parse().ok()?);
+            let last = Position { term, index, nonce: u64::from_str_radix(nonce, 16).ok()? };
+            Some(Self { after: after.parse().ok()?, last })
+        };
+        Ok(shard.list("held").await?.iter().filter_map(parse).collect())
+    }
+}
 
 /// Books that are whole in the store, as are all events that they remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

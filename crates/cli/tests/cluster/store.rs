@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tollgate_client::Outcome;
 use tollgate_ledger::{Reason, Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, Config, FaultRequest};
-use tollgate_wire::{Node, Refusal, StoreStatus};
+use tollgate_wire::{Fault, Node, Refusal, Request, StoreStatus};
 
 use crate::{
     backup::run,
@@ -547,6 +547,38 @@ async fn a_follower_ships_no_entry_that_has_not_committed() {
     dev.kill(leader).await;
     sleep(Duration::from_secs(4)).await;
     assert_eq!(stored_final(&store).await, "0");
+}
+
+/// Bug 501. The follower cannot tell this payment from one that has committed, and has been acknowledged.
+#[tokio::test]
+async fn a_recovery_names_a_payment_that_a_follower_held_as_it_lost_its_majority() {
+    let (store, dev) = (Store::new(), Dev::start(1, 5).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    let leader = dev.leader(0).await.unwrap();
+    let others = Vec::from_iter(dev.cluster().nodes().filter(|&it| it != leader));
+    dev.client.ask_node(leader, Request::Fault(Fault::HoldElections(3_600_000))).await.unwrap();
+    join_all(others[..3].iter().map(|&it| dev.kill(it))).await;
+    let sent = payment(from, to, 7);
+    let _unanswered = dev.client.submit(sent.clone(), Tier::Safe, false);
+    sleep(Duration::from_secs(1)).await;
+    let last_index =
+        async |node| dev.status(node).await.map(|it| (it.last_index, it.applied_index));
+    let goal =
+        until(async || last_index(leader).await, |it| it.is_some_and(|it| it.0 > it.1)).await;
+    until(async || last_index(others[3]).await.map(|it| it.0), |&it| it >= goal.map(|it| it.0))
+        .await;
+    dev.kill(leader).await;
+    until(async || store.objects("held").len(), |&it| it > 0).await;
+    dev.stop().await;
+
+    let (dev, recover) = (store.start(1, "").await, format!("recover {} --json", store.words()));
+    let unsure = async || dev.run(&recover).await.json()["unsure"].clone();
+    let request = format!("transfer {} of 7 to {to}", sent.id);
+    assert_eq!(unsure().await, json!([{"id": sent.id.to_string(), "request": request}]));
+    assert_eq!(dev.finals([from, to]).await, [100, 0]);
+    dev.client.submit(sent, Tier::Safe, false).acknowledged().await.unwrap();
+    assert_eq!((unsure().await, dev.finals([from, to]).await), (json!([]), [93, 7]));
 }
 
 /// Bug 501. The log ends long before the disaster, so its last seconds are not among those that may be lost.

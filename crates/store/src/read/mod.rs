@@ -4,18 +4,27 @@ mod place;
 mod replay;
 mod shard;
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use tollgate_ledger::ShardId;
+use tollgate_consensus::Position;
+use tollgate_ledger::{Op, ShardId};
 
 pub use self::replay::Replayed;
 use self::{
     place::Place,
     shard::{End, Shard},
 };
-use crate::{Key, Lane, Url, block_on, bucket::Bucket, layout};
+use crate::{
+    Key, Lane, Url, block_on,
+    bucket::Bucket,
+    layout::{self, Bare, Held},
+    object::Object,
+};
 
 /// A recovery goes on past the end of a shard's log if that is this much before the newest.
 const STALE_MS: u64 = 2_000;
@@ -72,7 +81,7 @@ impl Moment {
     }
 
     /// The last entry that it has of each shard.
-    pub fn positions(&self) -> Vec<tollgate_consensus::Position> {
+    pub fn positions(&self) -> Vec<Position> {
         self.places.iter().map(Place::position).collect()
     }
 }
@@ -174,6 +183,25 @@ impl Source {
     ) -> Result<Replayed> {
         let place = &moment.places[usize::from(shard)];
         block_on(replay::run(&self.shards[usize::from(shard)], place, needed_after, scratch))
+    }
+
+    /// The ops beyond `moment` that followers held as they lost their leaders. Any may have been acknowledged, and any
+    /// may never have committed.
+    pub fn held_ops(&self, moment: &Moment) -> Result<Vec<Op>> {
+        let of_shard = async |shard: &Shard, end: Position| {
+            // A later leader's commit has settled all entries of earlier terms.
+            let is_beyond = |it: Position| (it.term, it.index) > (end.term, end.index);
+            let mut entries = BTreeMap::new();
+            for held in Held::list(&shard.bucket).await?.into_iter().filter(|it| is_beyond(it.last))
+            {
+                let object = Object::<Bare>::read(&shard.bucket, &held.path()).await?;
+                let all = place::batches(shard, &object)?.into_iter();
+                entries.extend(all.filter(|it| is_beyond(it.0)));
+            }
+            Ok(Vec::from_iter(entries.into_values().flatten().flat_map(|it| it.ops)))
+        };
+        let ends = moment.positions();
+        Ok(block_on(self.each(|it, shard| of_shard(shard, ends[it])))?.concat())
     }
 
     async fn cut(&self, ends: &[End], at_ms: u64) -> Result<Vec<Place>> {

@@ -34,9 +34,9 @@ struct Entry {
 }
 
 /// The entries of an object of the log. One that only consensus needs has no batch.
-pub fn batches(
+pub fn batches<H: serde::de::DeserializeOwned>(
     shard: &Shard,
-    object: &Object<LogHeader>,
+    object: &Object<H>,
 ) -> Result<Vec<(Position, Option<Batch>)>> {
     let body = object.open(shard.key.as_ref())?;
     let decode = |(position, data): (Position, &[u8])| {

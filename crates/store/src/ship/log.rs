@@ -3,12 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures::future::join;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
 };
 use tollgate_consensus::Position;
 use tollgate_ledger::Nonce;
+use tollgate_replica::Slice;
 use tollgate_storage::EventReader;
 
 use super::{
@@ -19,7 +21,7 @@ use super::{
 use crate::{
     Lane,
     bucket::Bucket,
-    layout::{Base, Footing, LogHeader, LogName, Writer},
+    layout::{Bare, Base, Footing, Held, LogHeader, LogName, Writer},
     object::{self, Object, Unsound},
 };
 
@@ -44,6 +46,8 @@ pub struct Job {
     pub led: Position,
     /// The index of the first.
     pub led_index: u64,
+    /// In a salvage: the entries that the follower holds, and has not applied.
+    pub held: Option<Slice>,
     /// The terms and nonces of the last leaders before it.
     pub earlier_leaders: Vec<(u64, Nonce)>,
     /// Whether the leader with this term and nonce is of another history, as that of a copy is.
@@ -77,7 +81,7 @@ pub async fn run(job: Job, shared: Arc<Shared>, is_salvage: bool) {
     tokio::select! {
         () = ship(job.clone(), &shared), if !is_salvage => {}
         () = check::run(&job, &shared), if !is_salvage => {}
-        () = salvage(&job, &shared), if is_salvage => {}
+        _ = join(salvage(&job, &shared), ship_held(&job, &shared)), if is_salvage => {}
         () = linger => {}
     }
 }
@@ -94,6 +98,18 @@ async fn salvage(job: &Job, shared: &Shared) {
         (writer.number, writer.salvage) = (writer.number - 1, Some(job.led.index));
         chain.write(job, shared, &bucket, items).await;
     }
+}
+
+/// A leader answers its clients before its followers hear of the commit. So a recovery names these entries.
+async fn ship_held(job: &Job, shared: &Shared) {
+    let Some(slice) = job.held.as_ref().filter(|it| !it.bytes.is_empty()) else { return };
+    let name = &Held { after: slice.after.index, last: slice.last }.path();
+    let put = |patience| async move {
+        let bucket = job.home.open(Lane::Log)?.with_patience(patience);
+        let key = job.home.target.key_bytes();
+        bucket.put(name, object::seal(&bucket, name, &Bare {}, vec![&slice.bytes[..]], key)).await
+    };
+    insist(job, shared, put).await;
 }
 
 async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {

@@ -241,6 +241,7 @@ impl Shipment {
             led,
             is_stranger: Box::new(replica.stranger_test()),
             led_index: first_index(books, led),
+            held: is_salvage.then(|| replica.unapplied()),
             earlier_leaders: earlier_leaders(books, led),
             is_first_of_half: books.forks().last().is_some_and(|fork| {
                 books.lineage().get(1).is_some_and(|before| before.term == fork.leader.0)

@@ -86,6 +86,7 @@ impl Shard {
             home: self.home(target.clone()),
             led: self.applied,
             led_index: self.applied.index,
+            held: None,
             earlier_leaders: (1..self.applied.term).map(|it| (it, short_nonce(it))).collect(),
             is_stranger: Box::new(|_, _| false),
             is_first_of_half: false,

@@ -12,6 +12,7 @@ mod spool;
 mod store;
 mod stream;
 mod summary;
+mod unconfirmed;
 
 use std::{collections::BTreeMap, mem::take, path::PathBuf};
 
@@ -78,7 +79,7 @@ pub async fn run(
     }
     let mut restored = Restored::new(&client);
     let through = restored.through().await?;
-    let (mut events, Later { escrow_steps, end_ms, has_stood_still, unrecorded, versions }) =
+    let (mut events, Later { escrow_steps, end_ms, has_stood_still, held, unrecorded, versions }) =
         match url {
             Some(url) => store::read(&client, (url, source), through.clone(), events).await?,
             None => (events, Later::default()),
@@ -124,7 +125,8 @@ pub async fn run(
         restored.paid_rows.complete(&client, &trust_hold, past_gaps || is_chosen).await?;
     refused_runs.extend(refused);
     report.refused.extend(refused_runs);
-    Ok(Summary { mode, report, gaps: plan.gaps(), guesses, runs }.print(format))
+    let unconfirmed = unconfirmed::list(&client, held).await;
+    Ok(Summary { mode, report, unconfirmed, gaps: plan.gaps(), guesses, runs }.print(format))
 }
 
 /// Names what an earlier release's export leaves open, and fails unless that may be guessed.

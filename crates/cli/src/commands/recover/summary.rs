@@ -6,7 +6,10 @@ use serde_json::json;
 use tollgate_ledger::{RunId, TransferId};
 use tollgate_recovery::{Gap, Mode, Report};
 
-use super::runs::{Doubts, Unrecorded};
+use super::{
+    runs::{Doubts, Unrecorded},
+    unconfirmed::Unconfirmed,
+};
 use crate::{
     exit::Exit,
     output::{Format, counted, rfc3339},
@@ -20,6 +23,7 @@ const END: &str = "`tollgate set --reset recovering`";
 pub struct Summary<'a> {
     pub mode: Mode,
     pub report: Report,
+    pub unconfirmed: Vec<Unconfirmed>,
     pub gaps: &'a [Gap],
     /// What an earlier release's export leaves open, by transfer.
     pub guesses: BTreeMap<String, String>,
@@ -90,6 +94,7 @@ impl Summary<'_> {
                 "in debt",
                 report.debts.iter().map(|(id, debt)| format!("wallet {id} lacks {debt}")),
             ),
+            shown("unsure", self.unconfirmed.iter().map(|it| it.request.clone())),
             shown("row", rows),
             shown("lost hold", holds),
             vec![total],
@@ -111,6 +116,13 @@ impl Summary<'_> {
             advice.push(
                 "Before version 20, only a hold told which payroll its payments were rows of. If a lost one was of another \
                  payroll than is shown, repeat this with --trust-hold ID=NAME@OWNER, or those rows can be paid again."
+                    .into(),
+            );
+        }
+        if !self.unconfirmed.is_empty() {
+            advice.push(
+                "A shard lost its majority while it was committing the requests that are listed as unsure. None was \
+                 applied. After the last run, send again each one that your client was told had succeeded."
                     .into(),
             );
         }
@@ -158,6 +170,7 @@ impl Summary<'_> {
             "guessed": Vec::from_iter(guessed.map(|(id, why)| json!({"id": id, "unknown": why}))),
             "no_debit": Vec::from_iter(report.undebited.iter().map(|(id, paid)| json!({"id": id, "paid": paid}))),
             "debts": Vec::from_iter(report.debts.iter().map(|(id, debt)| json!({"wallet": id, "amount": debt.0}))),
+            "unsure": self.unconfirmed,
             "unrecorded_rows": Vec::from_iter(self.runs.unrecorded.iter().map(row)),
             "lost_holds": Vec::from_iter(self.runs.lost_holds.iter().map(hold)),
             "advice": self.advice(),
