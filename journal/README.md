@@ -690,7 +690,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
-| [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (open) |
+| [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (no fix, and now named) |
 | [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
 | [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |
 | [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |
@@ -732,8 +732,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [545](bugs/bug-545-slow-link-never-finished.md) | Work on a slow link never ended |
 | [546](bugs/bug-546-hung-store-blocked-others.md) | A store that hung blocked the others |
 | [547](bugs/bug-547-webhook-after-a-restore.md) | After a restore, a webhook delivered all history under new IDs |
-| [548](bugs/bug-548-reports-about-a-store-mislead.md) | Reports about a store mislead (open) |
-| [549](bugs/bug-549-earlier-store-is-not-read.md) | History that a store has is not served (open) |
+| [548](bugs/bug-548-reports-about-a-store-mislead.md) | Reports about a store misled |
+| [549](bugs/bug-549-earlier-store-is-not-read.md) | History that a store had was not served |
 | [550](bugs/bug-550-two-histories-after-an-outage.md) | `restore` sees two histories after an outage of the store |
 | [551](bugs/bug-551-recover-under-a-newer-retention.md) | `recover` timed out if the retention was newer than the backup |
 | [552](bugs/bug-552-recovery-holds-everything-in-memory.md) | `recover` and `init --restore` held everything in memory |

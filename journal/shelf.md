@@ -35,7 +35,7 @@ The archive's index drops an ID by its key's date. So yesterday's refund of last
 | Write a volume on demand | A volume for each refund |
 | **The leader reads all events beyond the shelf, and indexes those with old keys** | |
 
-For that index to stay small, the horizon waits at the time where the shelf ends. A new leader must first read up to a day of events, and old lookups get a 503 until it has. The last few events are read on the leader's own thread, at the moment of the answer. Otherwise a payment that came back during the fetch would be called completed.
+For that index to stay small, the horizon waits at the time where the shelf ends. A leader [saves that index](bugs/bug-549-earlier-store-is-not-read.md#from-a-new-leader), or the next would first have to read up to a day of events. The last few events are read on the leader's own thread, at the moment of the answer. Otherwise a payment that came back during the fetch would be called completed.
 
 A refund waits for its payment in its wallet's line, where a hung store would have delayed a merchant's other payments. So a refund of a shelved payment is told to ask again instead, which the clients and gateways do. It can then be overtaken by later payments of its batch.
 
@@ -67,6 +67,6 @@ A restore reads only the events that its base remembers. In one run it took 9.5 
 
 ## What is left
 
-- A history with a gap is given up, although the volumes are still there.
+- Before a gap, [no refund or stream is served](bugs/bug-549-earlier-store-is-not-read.md#after-detach).
 - A key that was dated over a day ahead, before the retention was set, is `expired` until its date has passed.
 - The simulator's shelf has no files, and never meets a doubling, a restore or a detachment.

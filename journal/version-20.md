@@ -38,5 +38,5 @@ The last fixes, 600 to 608 and 610 to 616, and that of 596, have had no tester o
 - A webhook compares only the count of restores, so the cursor of a sibling's descendant could skip events.
 - One `--at` was refused after kills.
 - A recycled segment's time of change was 134 ms after its time of writing, against 20 ms of slack. A power cut just then could get a sound disk doubted.
-- A store that trickles could hold up a whole server's history. `drop_history` removes only the link of an archive that is a symbolic link. `shrink` can go by a reading of free space that is a second old.
+- `drop_history` removes only the link of an archive that is a symbolic link. `shrink` can go by a reading of free space that is a second old.
 - `move`, `expand` and `replace` are untried with a cluster file from before a doubling. A wiped machine with outdated addresses is told to start replicas that are running.

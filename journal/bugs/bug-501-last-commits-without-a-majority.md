@@ -1,4 +1,4 @@
-# Bug 501: a restore lacked the last commits of a shard that had lost its majority (open)
+# Bug 501: a restore lacked the last commits of a shard that had lost its majority
 
 **Found by** an independent tester (a model).
 
@@ -24,9 +24,13 @@ Six shards on three machines took about 500 fast payments a second, in a develop
 
 **Why it was taken out.** The first part restored entries that had never committed, and `recover` then refused the true export ([bug 626](bug-626-an-entry-in-doubt-was-restored.md)). That is worse than this bug. It is kept as [a patch](../patches/entries-in-doubt.patch). The second part put wallets into debt ([bug 627](bug-627-628-what-is-recent.md)), and now decides only the exit code. The last run applies a recent debit without it.
 
-**What is left.**
+**The second attempt.** The follower ships those entries to `held/`, which no restore and no leader reads. `recover` lists their requests as `unsure`, unless the log has gone past them or the restored cluster has decided their IDs. It applies none, so bug 626 cannot come back. The operator sends those again whose clients were told of success.
 
-- A commit that a survivor holds, and has not heard of. One follower's copy does not prove a commit. In a shard of three, it does so together with its leader's, but only if the leader had synced the entry too, and the follower does not know that.
-- **No fix** for a commit that no survivor has received. The slower followers get entries every `lazy_feed_ms`, and one that is down gets none. Only a store that is written before each answer would have it.
+**No fix** for the rest:
 
-**Tests.** `the_last_debit_of_a_cluster_that_has_stood_still_is_not_left_out_as_recent`. `a_commit_that_only_the_dead_have_reaches_the_store` is expected to fail. The other case is a race with the leader's next message, so it has no test of its own.
+- One follower's copy does not prove a commit. Its leader may have had a majority and answered, or have died without one, after which the others may go on without that entry. The follower has received the same messages in both cases, and the store may be down while the others go on.
+- A commit that no survivor has received is not even named. The slower followers get entries every `lazy_feed_ms`, and one that is down gets none. Only a store that is written before each answer would have it.
+
+**Cost.** One object for each follower that has unapplied entries a second after it has lost its leader.
+
+**Tests.** `a_recovery_names_a_payment_that_a_follower_held_as_it_lost_its_majority` and `the_last_debit_of_a_cluster_that_has_stood_still_is_not_left_out_as_recent`. `a_commit_that_only_the_dead_have_reaches_the_store` is expected to fail.

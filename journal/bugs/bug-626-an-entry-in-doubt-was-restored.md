@@ -8,6 +8,6 @@
 
 **Fix.** Only committed entries are shipped, as before. A flag that leaves the others out would not do, since an operator cannot know when it is needed.
 
-**Cost.** Bug 501 is open again.
+**Cost.** Bug 501 was open again, until such entries were shipped only to be listed.
 
 **Test.** `a_follower_ships_no_entry_that_has_not_committed`.

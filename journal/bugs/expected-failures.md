@@ -37,7 +37,5 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
 | [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_even_if_they_have_all_voted_for_the_doubling` |
 | [A promise outlasts the machine that asked for it](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 473](bug-473-two-vacancies.md) | `even_if_that_seat_has_kept_its_mark` |
-| [Reports about a store mislead](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 548](bug-548-reports-about-a-store-mislead.md) | `test_set_does_not_name_a_store_that_was_given_up`, `test_the_status_does_not_deny_the_store_while_no_shard_has_a_leader`, `test_a_wrong_clock_is_not_blamed_on_the_credentials` |
-| [History that a store has is not served](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 549](bug-549-earlier-store-is-not-read.md) | `test_history_is_served_after_its_store_has_moved_twice` |
 | [No alert at the memory budget](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 565](bug-565-no-alert-at-the-memory-budget.md) | `test_the_status_or_the_alert_tells_that_the_memory_budget_refuses_wallets` |
 | [Some advice is wrong](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 566](bug-566-wrong-advice.md) | `test_the_status_advises_replacing_a_machine_that_was_declared_lost` |
