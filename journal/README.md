@@ -829,3 +829,11 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [649](bugs/bug-649-currency-of-two-words.md) | `1,200 US dollars` was paid as 1 |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
 | [670](bugs/bug-670-dev-lost-its-ports.md) | `dev` hung where its ports were ephemeral ones |
+| [671](bugs/bug-671-trial-in-doubt-was-resent-for-ever.md) | A failover or a doubling left a funded row unpaid |
+| [672](bugs/bug-672-called-off-doubling-reordered-rows.md) | A doubling that was called off reordered a payer's payments |
+| [673](bugs/bug-673-later-row-passed-a-refused-row.md) | A later row spent what a refused row needed |
+| [674](bugs/bug-674-later-request-of-a-batch-passed-a-row.md) | A client's later request spent what an undecided row needed |
+| [675](bugs/bug-675-hung-up-batch-kept-its-places.md) | A batch whose caller had hung up held up its wallets |
+| [676](bugs/bug-676-trial-took-another-batchs-money.md) | A row was paid with the money of a later batch's row (partly open) |
+| [677](bugs/bug-677-stale-withdrawal.md) | A withdrawal ended the places of its batch's resend |
+| [678](bugs/bug-678-typescript-batch-ended-at-a-403.md) | TypeScript's batch ended at a request whose rows were all forbidden |

@@ -307,3 +307,21 @@ def test_a_row_waits_for_the_funds_that_an_earlier_request_brought(connect):
         connect(gateway.url).batch(rows)
     sent = [row for request in gateway.requests for row in request.json["transfers"]]
     assert [row.get("wait_for_funds") for row in sent] == [False] * 1000 + [None]
+
+
+@both_clients
+def test_a_later_request_does_not_spend_what_an_undecided_row_needs(connect):
+    """Bug 674. The shop's order and its refund are put off once."""
+
+    def paying(request):
+        is_down = len(gateway.requests) == 1
+        rows = request.json["transfers"]
+        return reply(
+            {"results": [UNAVAILABLE if is_down and it["from"] < 3 else outcome(it) for it in rows]}
+        )
+
+    pairs = [(1, 2), (2, 1), *[(3, 4)] * 998, (1, 4)]
+    rows = [Payment(key=f"k{n}", payer=a, payee=b, amount=1) for n, (a, b) in enumerate(pairs)]
+    with stub_gateway(paying) as gateway:
+        assert {it.status for it in connect(gateway.url).batch(rows)} == {"completed"}
+    assert [it["key"] for it in gateway.requests[1].json["transfers"]] == ["k0", "k1", "k1000"]

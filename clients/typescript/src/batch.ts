@@ -9,6 +9,7 @@ import type { Router } from "./router.js";
 
 const CHUNK_ROWS = 1000;
 const AFTER_MAX = 8;
+const NONE: ReadonlySet<Row> = new Set();
 /** A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead. */
 const DATED_KEY = /^(?!0{8}-0{4})[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[\da-f]{4}-[\da-f]{12}$/;
 
@@ -89,10 +90,12 @@ export async function sendBatch(
   /** Returns the rows that are worth another round. */
   async function round(left: readonly Row[]): Promise<readonly Row[]> {
     const waitingPayers = new Set<string>();
+    /** The payers of the rows that this round has left undecided. */
+    const undecidedPayers = new Set<string>();
     const again: Row[] = [];
     for (let start = 0; start < left.length; start += CHUNK_ROWS) {
       const chunk = left.slice(start, start + CHUNK_ROWS);
-      const sent = select(chunk, waitingPayers);
+      const sent = select(chunk, waitingPayers, undecidedPayers);
       const gateway = router.usual;
       try {
         if (sent.length > 0) {
@@ -101,16 +104,22 @@ export async function sendBatch(
           answer.results.forEach((result, at) => sent[at]?.answer(result));
         }
       } catch (thrown) {
-        // The request failed as a whole, so it decides no row, and no later row may overtake these.
         const error = caught(thrown);
-        const unsent = withEffect(error, "none");
         for (const row of sent) row.fail(error);
+        // The token may make none of these payments, which says nothing of the others.
+        if (error.code === "forbidden") {
+          again.push(...chunk.filter((row) => row.error?.transient));
+          continue;
+        }
+        // The request failed as a whole, so it decides no row, and no later row may overtake these.
+        const unsent = withEffect(error, "none");
         for (const row of left.slice(start + CHUNK_ROWS)) row.fail(unsent);
         const mayPass = await router.noteFailure(gateway, error, misconfigured, deadline);
         return mayPass ? again.concat(left.slice(start)) : [];
       }
       for (const row of sent) if (row.error?.status === 503) unreached.add(row.body.from);
       for (const row of sent.filter(lacksFunding)) waitingPayers.add(row.body.from);
+      for (const row of sent) if (!row.isDecided) undecidedPayers.add(row.body.from);
       if (sent.some((row) => row.isDecided)) deadline = newDeadline();
       again.push(...chunk.filter((row) => row.error?.transient));
     }
@@ -147,13 +156,20 @@ function link(bodies: readonly PaymentBody[]): Row[] {
 /**
  * The rows of a chunk that may be sent. The gateway makes a row wait for a funding in the same
  * request. It knows nothing of a funding that an earlier request left undecided, so that row would
- * be rejected for good. Nor does it know of a payer's waiting row, whose money a later row could take.
+ * be rejected for good. Nor does it know of a payer's undecided row, whose money a later row could
+ * take if that still waits for its funding, or if the later row's own funding is undecided.
  */
-function select(chunk: readonly Row[], waitingPayers: Set<string>): Row[] {
+function select(
+  chunk: readonly Row[],
+  waitingPayers: Set<string>,
+  undecidedPayers: ReadonlySet<string>,
+): Row[] {
   const selected = new Set<Row>();
   for (const row of chunk) {
     const isFunded = row.fundings.every((each) => each.isDecided || selected.has(each));
-    if (isFunded && !waitingPayers.has(row.body.from)) {
+    const mayTakeAnothers =
+      undecidedPayers.has(row.body.from) && row.incoming.firstMissing(NONE) < row.earlierIncoming;
+    if (isFunded && !mayTakeAnothers && !waitingPayers.has(row.body.from)) {
       selected.add(row);
     } else {
       row.fail(HELD_BACK);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import dns from "node:dns";
 import { once } from "node:events";
 import net from "node:net";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { Worker } from "node:worker_threads";
 import { Client, type ClientOptions } from "../src/index.js";
@@ -270,4 +271,51 @@ test("a refusal is not sure while another gateway has the request", async () => 
     assert.rejects(connect(options).transfer(PAYMENT), { code: "forbidden", effect: "unknown" }),
   ]);
   assert.deepEqual([row?.status, row && "effect" in row && row.effect], [403, "unknown"]);
+});
+
+/** A gateway that pays each row of a batch unless `refuse` gives a problem, and the keys of each request. */
+async function serveBatches(refuse: (from: number, request: number) => object | undefined) {
+  const requests: string[][] = [];
+  const url = await serve((request, response) => {
+    void json(request).then((body) => {
+      const rows = (body as { transfers: Record<"key" | "from" | "to", string>[] }).transfers;
+      requests.push(rows.map((row) => row.key));
+      const none = { downgraded: null, reason: null, caused_by: null, ticket: null, term: null };
+      const paid = { ...none, kind: "payment", status: "completed", tier: "safe", depends_on: [] };
+      const results = rows.map(
+        (row) =>
+          refuse(Number(row.from), requests.length) ?? {
+            ...row,
+            ...paid,
+            id: `${row.from}:${row.key}`,
+          },
+      );
+      if (results.every((each) => each === REFUSAL))
+        response.writeHead(403, PROBLEM).end(JSON.stringify(REFUSAL));
+      else response.end(JSON.stringify({ results }));
+    });
+  });
+  return { client: connect({ url }), requests };
+}
+
+function payments(pairs: [number, number][]) {
+  return pairs.map(([from, to], at) => ({ key: `k${at}`, from, to, amount: 1 }));
+}
+
+test("a later request of a batch does not spend what an undecided row needs", async () => {
+  const down = { ...REFUSAL, code: "unavailable", status: 503 };
+  const { client, requests } = await serveBatches((from, request) =>
+    from < 3 && request === 1 ? down : undefined,
+  );
+  const others = Array<[number, number]>(998).fill([3, 4]);
+  const results = await client.batch(payments([[1, 2], [2, 1], ...others, [1, 4]]));
+  assert.ok(results.every((each) => each.status === "completed"));
+  assert.deepEqual(requests[1], ["k0", "k1", "k1000"]);
+});
+
+test("a request whose rows are all forbidden does not end its batch", async () => {
+  const { client } = await serveBatches((from) => (from === 1 ? REFUSAL : undefined));
+  const forbidden = Array<[number, number]>(1000).fill([1, 2]);
+  const results = await client.batch(payments([...forbidden, [3, 4]]));
+  assert.deepEqual([results[0]?.status, results[1000]?.status], [403, "completed"]);
 });

@@ -1,6 +1,6 @@
 //! Sends the rows of a batch, each as soon as it may go.
 //!
-//! A row that earlier rows may fund goes when its [`payer`] allows. Every other row goes at once.
+//! If the batch funds a payer, its rows go when that [`payer`] allows. Every other row goes at once.
 //!
 //! Only fundings and trials are awaited in the order of their answers. The others are awaited in the batch's
 //! order, and each answer is written out as it arrives, so a row holds little while it is under way.
@@ -16,7 +16,7 @@ use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::task::coop::{Unconstrained, consume_budget, unconstrained};
 use tollgate_client::Client;
-use tollgate_ledger::WalletId;
+use tollgate_ledger::{Transfer, WalletId};
 use tollgate_wire::Trial;
 
 use self::payer::{Payer, Row, Step};
@@ -122,40 +122,46 @@ async fn send(
     let refunded: HashSet<_> =
         valid().filter_map(|(_, it)| Some(it.refund_of()?.transfer.clone())).collect();
     let drawn: HashSet<_> = valid().filter_map(|(_, it)| it.drawn_hold()).collect();
-    let funded_by = |row: &Row| {
-        let transfer = &row.submission.transfer;
+    let funded_by = |index, transfer: &Transfer| {
         // A hold funds its own payer's captures.
         let holder =
             (transfer.is_hold() && drawn.contains(&transfer.id)).then_some(transfer.id.wallet);
-        let pays_later = |payee: &WalletId| last_rows.get(payee) > Some(&row.index);
+        let pays_later = |payee: &WalletId| last_rows.get(payee) > Some(&index);
         Vec::from_iter(transfer.payees().chain(holder).filter(pays_later))
     };
+    let mut payers = HashMap::<WalletId, Payer>::default();
+    for (index, row) in rows.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref().ok()?)))
+    {
+        let own = row.names_itself().then_some(row.transfer.id.wallet);
+        for wallet in funded_by(index, &row.transfer).into_iter().chain(own) {
+            payers.entry(wallet).or_insert_with(|| Payer::new(client));
+        }
+    }
     // Gives a future of the answer if another row waits for it.
     let mut start = |row: Row, step: Step, stages: &mut [Stage], now: Instant| {
-        let (index, funded) = (row.index, funded_by(&row));
+        let (index, funded) = (row.index, funded_by(row.index, &row.submission.transfer));
         let time_left = deadline.saturating_duration_since(now);
         if hasty.deadline() != time_left {
             hasty = client.with_deadline(time_left);
         }
+        let resending = row.is_in_doubt.then(|| hasty.resending());
+        let hasty = resending.as_ref().unwrap_or(&hasty);
         let (sent, tried) = match step {
             Step::Send if funded.is_empty() => {
-                stages[index] = Stage::Sent(row.submission.send_to(&hasty, answers, index));
+                stages[index] = Stage::Sent(row.submission.send_to(hasty, answers, index));
                 return None;
             }
-            Step::Send => (Ok(row.submission.send(&hasty)), None),
-            Step::Try(trial) => {
-                if Trial::of(&trial.transfer.id, &trial.after) == Some(Trial::First) {
-                    trial.on_trial(Trial::Opening).send(&hasty);
-                }
-                (Ok(trial.send(&hasty)), Some(row))
+            Step::Send => (Ok(row.submission.send(hasty)), None),
+            Step::Try(trial) => (Ok(trial.send(hasty)), Some(row)),
+            Step::Open(trial) => {
+                trial.on_trial(Trial::Opening).send(hasty);
+                (Ok(trial.send(hasty)), Some(row))
             }
             Step::Refuse(problem) => {
-                if row.was_tried {
-                    // If this is lost, the place ends by itself.
-                    row.submission.on_trial(Trial::Withdrawal).send(client);
-                }
+                row.withdraw(client);
                 let id = Some(Box::new(Text(row.submission.transfer.id)));
-                (Err(Problem { id, ..problem.without_effect() }), None)
+                let effect = Some(if row.is_in_doubt { Effect::Unknown } else { Effect::None });
+                (Err(Problem { id, effect, ..problem }), None)
             }
         };
         let is_trial = tried.is_some();
@@ -169,7 +175,7 @@ async fn send(
     };
 
     let (mut stages, mut awaited) = (Vec::with_capacity(rows.len()), FuturesUnordered::new());
-    let (mut payers, mut payments) = (HashMap::<WalletId, Payer>::default(), HashMap::default());
+    let mut payments = HashMap::default();
     for (index, row) in rows.into_iter().enumerate() {
         // Single transfers share this thread, and must not wait for a whole payroll.
         consume_budget().await;
@@ -185,20 +191,19 @@ async fn send(
         };
         stages.push(Stage::Waiting);
         let transfer = &submission.transfer;
-        if submission.names_itself() {
-            payers.entry(transfer.id.wallet).or_default();
-        }
         let payment = transfer.refund_of().and_then(|it| payments.get(&it.transfer).copied());
         if refunded.contains(&transfer.id) {
             payments.entry(transfer.id.clone()).or_insert(index);
         }
-        let row = Row { index, submission, refunded: payment, is_short: false, was_tried: false };
-        let funded = funded_by(&row);
+        let funded = funded_by(index, transfer);
+        let row = Row::new(index, submission, payment);
         match payers.get_mut(&row.submission.transfer.id.wallet) {
-            Some(payer) => payer.hold(row),
+            Some(payer) => payer.add(row),
             None => awaited.extend(start(row, Step::Send, &mut stages, now)),
         }
-        funded.into_iter().for_each(|payee| payers.entry(payee).or_default().expect_funding(index));
+        for payee in funded {
+            payers.get_mut(&payee).expect("it has been seen").expect_funding(index);
+        }
     }
 
     // The payers that have news.

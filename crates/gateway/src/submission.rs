@@ -20,7 +20,7 @@ use crate::{
 const CREDIT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A transfer that has been checked, and how to send it.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Submission {
     pub transfer: Transfer,
     pub after: Vec<TransferId>,

@@ -236,8 +236,12 @@ impl Transfers {
             return self.resend(cx, commons, submission);
         }
         self.key_rules().check_new(cx.books, cx.archive, id)?;
-        self.check_load(cx, commons)
-            .inspect_err(|_| self.note_refused(cx, &submission.transfer))?;
+        self.check_load(cx, commons).inspect_err(|_| {
+            self.note_refused(cx, &submission.transfer);
+            if commons.pause.is_on() {
+                self.admission.place_paused(cx.now, &submission, &mut commons.budgets);
+            }
+        })?;
         self.admit(cx, commons, submission);
         Ok(())
     }

@@ -23,13 +23,13 @@ const WITHDRAWAL: &str = "withdrawal";
 /// One of `fc1cbfc0` knows only `First` and `Behind`, and keeps no places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trial<'a> {
-    /// It is about to be sent as `First`, by a gateway that withdraws the rows which it gives up. One of `fc1cbfc0`
+    /// It is about to be the first of its payer's rows on trial, sent by a gateway that withdraws the rows which it gives up. One of `fc1cbfc0`
     /// does not, so without this neither that row nor those behind it get places.
     Opening,
     /// No earlier row of its payer is on trial.
     First,
     /// Such rows may need so much, whether or not they have arrived. It is refused too unless it can be paid at
-    /// once, and leaves that. The ID is the last of those rows.
+    /// once, and leaves that. The ID is the last of those rows, or its own if they are not on trial.
     Leaving(Amount, &'a TransferId),
     /// It cannot be tried yet, and only asks for its place, behind this row if there is one.
     Place(Option<&'a TransferId>),

@@ -20,7 +20,7 @@ _FUNDING_UNDECIDED = {
     "effect": "none",
 }
 _BEHIND_UNSENT_ROW = _FUNDING_UNDECIDED | {
-    "detail": "an earlier row of its payer still waits for its funding; send both again"
+    "detail": "an earlier row of its payer is not decided; send both again"
 }
 # Stands for a `tentative` answer after a try that may have had an effect. That try may still be on
 # its way, and could revive the payment if it were lost. So only a committed status is given out.
@@ -68,6 +68,13 @@ class Batch:
         for row, payment in enumerate(payments):
             for payee in self._incoming.keys() & _payees(payment):
                 self._incoming[payee].append(row)
+        # For each payer that some row pays, its own rows, likewise.
+        self._outgoing: dict[str, deque[int]] = {
+            payer: deque() for payer, rows in self._incoming.items() if rows
+        }
+        for row, payment in enumerate(payments if self._outgoing else ()):
+            if (own := self._outgoing.get(str(payment.payer))) is not None:
+                own.append(row)
         self._first_incoming = {payer: rows[0] for payer, rows in self._incoming.items() if rows}
 
     def record(self, row: int, answer: Json) -> None:
@@ -104,22 +111,32 @@ class Batch:
             else:
                 self.record_failure([row], error, sent=sent)
 
-    def select(self, chunk: Iterable[int]) -> list[int]:
+    def select(self, chunk: Sequence[int]) -> list[int]:
         """The rows of a chunk that may be sent. The others are answered `funds_pending`.
 
         The gateway makes a row wait for a funding in the same request. It knows nothing of a
         funding that an earlier request left undecided, so that row would be rejected for good.
-        Nor does it know of a payer's row that still waits, whose money a later row could take.
+        Nor does it know of a payer's undecided row, whose money a later row could take if that
+        still waits for its funding, or if the later row's own funding is undecided.
         """
-        if not self._fundings and not self._waiting:
+        if not self._fundings and not self._waiting and not self._outgoing:
             return sorted(chunk)
         selected: set[int] = set()
+        sent, payers = set(chunk), {str(self._payments[row].payer) for row in chunk}
+        exposed_after = {
+            payer: max(
+                self._first_missing(self._outgoing[payer], sent),
+                self._first_missing(self._incoming[payer], set()),
+            )
+            for payer in payers & self._outgoing.keys()
+        }
         for row in chunk:
-            waiting = self._waiting.get(str(self._payments[row].payer))
+            payer = str(self._payments[row].payer)
+            waiting = self._waiting.get(payer)
             fundings = self._fundings.get(row, ())
             if not all(each in selected or self._is_decided(each) for each in fundings):
                 self.record(row, _FUNDING_UNDECIDED)
-            elif waiting and waiting[0] < row:
+            elif (waiting and waiting[0] < row) or exposed_after.get(payer, row) < row:
                 self.record(row, _BEHIND_UNSENT_ROW)
             else:
                 selected.add(row)
@@ -134,7 +151,7 @@ class Batch:
         """
         sent = set(rows)
         payers = {str(self._payments[row].payer) for row in rows}
-        missing = {payer: self._first_missing(payer, sent) for payer in payers}
+        missing = {payer: self._first_missing(self._incoming[payer], sent) for payer in payers}
         bodies = [self._payments[row].to_json() for row in rows]
         for row, body in zip(rows, bodies, strict=True):
             payment = self._payments[row]
@@ -159,9 +176,8 @@ class Batch:
             if row not in self._unanswered and self.results[row].status == 503
         }
 
-    def _first_missing(self, payer: str, sent: set[int]) -> int:
-        """The first row that pays `payer`, and is neither decided nor among those `sent`."""
-        rows = self._incoming[payer]
+    def _first_missing(self, rows: deque[int], sent: set[int]) -> int:
+        """The first of these rows that is neither decided nor among those `sent`."""
         while rows and self._is_decided(rows[0]):
             rows.popleft()
         missing = (row for row in rows if row not in sent and not self._is_decided(row))

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tollgate_ledger::{Kind, ShardId, Status, Tier};
-use tollgate_wire::{Answer, Cap, Refusal, Request, Seal, Seat, Ticket, Token};
+use tollgate_wire::{Answer, Cap, Refusal, Request, Seal, Seat, Ticket, Token, Trial};
 
 use super::Tag;
 use crate::{Effect, Error, ErrorKind, News};
@@ -31,6 +31,8 @@ pub enum Route {
     Leader,
     /// Whoever leads. If it says to back off, the router does.
     LeaderPatiently,
+    /// Like `Leader`, but an earlier order for the same transfer may still have an effect.
+    LeaderAgain,
     /// This replica, once.
     Seat(Seat),
 }
@@ -79,10 +81,10 @@ impl Job {
         Self {
             tag,
             arrival,
+            in_doubt: order.route == Route::LeaderAgain,
             order,
             expires,
             flight: None,
-            in_doubt: false,
             has_lost_answer: false,
             awaited_shard: None,
             told: None,
@@ -91,6 +93,11 @@ impl Job {
 
     pub fn is_transfer(&self) -> bool {
         matches!(self.order.request, Request::Submit { .. })
+    }
+
+    fn is_on_trial(&self) -> bool {
+        let Request::Submit { transfer, after, .. } = &self.order.request else { return false };
+        !self.is_acknowledged() && Trial::of(&transfer.id, after).is_some()
     }
 
     pub fn is_acknowledged(&self) -> bool {
@@ -201,6 +208,8 @@ impl Job {
         let again = match refusal {
             Refusal::NotLeader(_) | Refusal::Deposed(_) | Refusal::Undecided => true,
             Refusal::PayeeUnreachable(_) => !fails_fast || self.is_acknowledged(),
+            // The same terms would fail again. Only its caller can give it others.
+            Refusal::FundsPending(_) if self.is_on_trial() => false,
             // In doubt, "back off" would leave the caller not knowing, with time left to find out.
             Refusal::Overloaded
             | Refusal::WindowFull

@@ -192,7 +192,7 @@ impl Router {
                 self.ping(now, seat);
                 self.send(slot, seat, |_, call| Some(call));
             }
-            Route::Leader | Route::LeaderPatiently => _ = self.jobs.add(job),
+            Route::Leader | Route::LeaderPatiently | Route::LeaderAgain => _ = self.jobs.add(job),
         }
     }
 

@@ -357,6 +357,31 @@ fn after_a_sending_in_doubt_no_refusal_proves_anything() {
     }
 }
 
+/// Bug 671.
+#[test]
+fn a_trial_that_fails_in_doubt_is_left_to_its_caller_whose_next_order_is_in_doubt_too() {
+    let mut stage = Stage::new(10);
+    let submit = |after| Request::Submit {
+        transfer: transfer(1),
+        tier: Tier::Instant,
+        handling: true.into(),
+        after,
+    };
+    stage.give(order(submit(tollgate_wire::Trial::First.to_after(&transfer(1).id)), Route::Leader));
+    for refusal in [Refusal::Undecided, Refusal::FundsPending(None)] {
+        let sent = stage.only_sent();
+        stage.respond(&sent, Err(refusal));
+        stage.wait(10);
+    }
+    assert_eq!(stage.last().unwrap_err().effect, Effect::Unknown);
+
+    stage.give(order(submit(Vec::new()), Route::LeaderAgain));
+    let sent = stage.only_sent();
+    stage.answer(&sent, tentative(1));
+    stage.answer(&sent, Status::Completed);
+    assert_eq!(stage.told(), ["failed", "completed"]);
+}
+
 #[test]
 fn with_no_leader_the_deadline_is_kept_and_the_effect_unknown() {
     let mut stage = Stage::new(10);

@@ -8,14 +8,18 @@
 //! Many rows are on trial at once, and any may be refused on its way, or have been decided before. So no trial
 //! relies on another: each says how much the earlier ones may need, and is paid only if it leaves that.
 //!
+//! The same goes for a row that is sent as it stands while later ones still await a funding. It may be refused too,
+//! so it is watched: their trials leave its amount, and none goes further until it is decided.
+//!
 //! A row that waits here must not lose its money to another request either. So its shard keeps its place in its
 //! wallet's line from its first trial on. One that cannot be tried yet asks for the place alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
-use tollgate_ledger::Amount;
-use tollgate_wire::Trial;
+use tollgate_client::Client;
+use tollgate_ledger::{Amount, Transfer, TransferId};
+use tollgate_wire::{RETRY_AFTER, Trial};
 
 use super::Answer;
 use crate::{
@@ -34,22 +38,69 @@ pub(super) struct Row {
     /// The funding that it refunds. Even a trial would be rejected if it overtook that.
     pub refunded: Option<usize>,
     /// Whether a trial has shown that it needs a funding.
-    pub is_short: bool,
+    is_short: bool,
     /// Whether its shard may be keeping a place for it.
-    pub was_tried: bool,
+    was_tried: bool,
+    /// Whether a trial of it may still be on its way, and be paid.
+    pub is_in_doubt: bool,
+    /// Whether it has been sent as it stands, and later rows wait for its answer.
+    is_watched: bool,
+}
+
+impl Row {
+    pub fn new(index: usize, submission: Submission, refunded: Option<usize>) -> Self {
+        let (is_short, was_tried, is_in_doubt, is_watched) = Default::default();
+        Self { index, submission, refunded, is_short, was_tried, is_in_doubt, is_watched }
+    }
+
+    /// Ends its place, if it may have one. If this is lost, the place ends by itself. It is not sent for long,
+    /// since it would also end the places of the batch's resend.
+    pub fn withdraw(&self, client: &Client) {
+        if self.was_tried {
+            self.submission
+                .on_trial(Trial::Withdrawal)
+                .send(&client.with_deadline(RETRY_AFTER / 2));
+        }
+    }
+}
+
+/// What the rows that are under way together may take from those after them.
+#[derive(Default)]
+struct Claims {
+    amount: Amount,
+    /// Rows also compete for what is left of a hold, or of a payment that they refund.
+    holds: HashSet<TransferId>,
+    payments: HashSet<TransferId>,
+    /// Nobody here knows how much a sweep needs.
+    has_sweep: bool,
+}
+
+impl Claims {
+    /// Adds a row. Gives how much it must leave, unless no amount would protect the earlier rows.
+    fn add(&mut self, transfer: &Transfer) -> Option<Amount> {
+        let refunded = transfer.refund_of().map(|it| it.transfer.clone());
+        let has_no_rival = transfer.drawn_hold().is_none_or(|it| self.holds.insert(it))
+            & refunded.is_none_or(|it| self.payments.insert(it));
+        let left = (has_no_rival && !self.has_sweep).then_some(self.amount);
+        self.has_sweep |= transfer.up_to().is_some();
+        self.amount = self.amount.saturating_add(transfer.amount);
+        left
+    }
 }
 
 /// What to do with a row.
 pub(super) enum Step {
     Send,
-    /// Send this copy, which is on trial.
+    /// Send this copy, which is on trial or watched, and tell its [`Payer`] how that ends.
     Try(Submission),
+    /// The same for the first trial of a chain, which gets no place without an [opening](Trial::Opening).
+    Open(Submission),
     /// Answer it without sending it. The caller can send it again as it is.
     Refuse(Problem),
 }
 
-#[derive(Default)]
-pub(super) struct Payer {
+pub(super) struct Payer<'a> {
+    client: &'a Client,
     /// The fundings that have no answer yet, and those that have one which decides nothing.
     unanswered: BTreeSet<usize>,
     undecided: BTreeSet<usize>,
@@ -57,18 +108,43 @@ pub(super) struct Payer {
     denial: Option<Problem>,
     /// The rows that wait here.
     rows: BTreeMap<usize, Row>,
-    /// How many are on trial, and the first of those that may be paid.
+    /// How many are on trial or watched, and the trial that has no other row before it.
     trials: usize,
     first_trial: Option<usize>,
+    /// Whether a row that pays it has been seen, or one that says so of another request.
+    is_funded: bool,
     /// The first row whose trial has ended with an answer that decides nothing.
     in_doubt: Option<usize>,
     /// The answer to every row that is left, once one has been given up.
     refusal: Option<Problem>,
 }
 
-impl Payer {
+/// A caller that hangs up leaves rows here, whose places would hold up their wallet.
+impl Drop for Payer<'_> {
+    fn drop(&mut self) {
+        self.rows.values().for_each(|row| row.withdraw(self.client));
+    }
+}
+
+impl<'a> Payer<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self {
+            client,
+            unanswered: BTreeSet::new(),
+            undecided: BTreeSet::new(),
+            denial: None,
+            rows: BTreeMap::new(),
+            trials: 0,
+            first_trial: None,
+            is_funded: false,
+            in_doubt: None,
+            refusal: None,
+        }
+    }
+
     pub fn expect_funding(&mut self, index: usize) {
         self.unanswered.insert(index);
+        self.is_funded = true;
     }
 
     pub fn note_funding(&mut self, index: usize, answer: &Answer) {
@@ -82,9 +158,15 @@ impl Payer {
         }
     }
 
-    pub fn hold(&mut self, mut row: Row) {
+    /// Takes the payer's next row.
+    pub fn add(&mut self, mut row: Row) {
+        self.is_funded |= row.submission.names_itself();
         // A funding is answered before its money has arrived, and there may be more than `after` can name.
-        row.submission.handling.wait_for_funds = true;
+        row.submission.handling.wait_for_funds |= self.is_funded;
+        self.hold(row);
+    }
+
+    fn hold(&mut self, row: Row) {
         self.rows.insert(row.index, row);
     }
 
@@ -101,22 +183,19 @@ impl Payer {
         // A leader of `fc1cbfc0` calls every trial but the first invalid.
         let has_failed =
             problem.code == Code::FundsPending || problem.code == Code::InvalidInput && !is_first;
-        if has_failed && problem.effect == Some(Effect::None) {
+        if has_failed && !row.is_watched {
             row.is_short = is_first;
+            row.is_in_doubt |= problem.effect != Some(Effect::None);
             self.hold(row);
             return None;
         }
-        if has_failed || decides_nothing(&problem) {
+        if decides_nothing(&problem) {
             self.in_doubt = Some(self.in_doubt.map_or(row.index, |it| it.min(row.index)));
         }
         if problem.code == Code::Unauthenticated {
             self.refusal = Some(problem.clone());
         }
-        let unsure = || pending("it may be short of what earlier rows pay; send it again");
-        Some(Err(match has_failed {
-            true => Problem { id: problem.id, effect: problem.effect, ..unsure() },
-            false => problem,
-        }))
+        Some(Err(problem))
     }
 
     /// The rows that need not wait here any longer, in order.
@@ -139,10 +218,12 @@ impl Payer {
                 continue;
             } else if self.may_try(&row) || !row.was_tried {
                 self.hold(row);
-                self.begin_trials(&mut steps);
+                let claims = self.watch(&mut steps);
+                self.begin_trials(claims, &mut steps);
                 break;
             } else if has_earlier(&self.unanswered) {
                 self.hold(row);
+                self.watch(&mut steps);
                 break;
             } else if let Some(denial) = &self.denial {
                 // Each shard commits a revocation by itself, so this row's might still take the token.
@@ -165,35 +246,40 @@ impl Payer {
         self.in_doubt.is_some_and(|at| at < row.index)
     }
 
-    fn begin_trials(&mut self, steps: &mut Vec<(Row, Step)>) {
+    /// Watches the rows that are about to be sent as they stand.
+    fn watch(&mut self, steps: &mut [(Row, Step)]) -> Claims {
+        let mut claims = Claims::default();
+        for (row, step) in steps {
+            claims.add(&row.submission.transfer);
+            (*step, row.is_watched) = (Step::Try(row.submission.clone()), true);
+            self.trials += 1;
+        }
+        claims
+    }
+
+    fn begin_trials(&mut self, mut claims: Claims, steps: &mut Vec<(Row, Step)>) {
         let is_retrial = self.rows.values().next().is_some_and(|it| it.was_tried);
-        let most = if is_retrial { RETRIALS_MAX } else { usize::MAX };
+        let most = if is_retrial { self.trials + RETRIALS_MAX } else { usize::MAX };
         self.first_trial = None;
         let (mut previous, mut may_pay) = (None, true);
-        let (mut needed, mut holds, mut payments) =
-            (Amount::ZERO, HashSet::default(), HashSet::default());
         while self.trials < most
             && let Some((_, mut row)) = self.rows.pop_first()
         {
-            // Rows also compete for what is left of a hold, or of a payment that they refund.
             let transfer = &row.submission.transfer;
-            let refunded = transfer.refund_of().map(|it| it.transfer.clone());
-            let has_no_rival = transfer.drawn_hold().is_none_or(|it| holds.insert(it))
-                && refunded.is_none_or(|it| payments.insert(it));
-            may_pay &= has_no_rival && self.may_try(&row);
-            let trial = match &previous {
-                _ if !may_pay && is_retrial => return self.hold(row),
-                _ if !may_pay => Trial::Place(previous.as_ref()),
-                Some(previous) => Trial::Leaving(needed, previous),
-                None => {
+            let left = claims.add(transfer).filter(|_| may_pay && self.may_try(&row));
+            may_pay = left.is_some();
+            let trial = match left {
+                None if is_retrial => return self.hold(row),
+                None => Trial::Place(previous.as_ref()),
+                Some(_) if self.trials == 0 => {
                     self.first_trial = Some(row.index);
                     Trial::First
                 }
+                Some(left) => Trial::Leaving(left, previous.as_ref().unwrap_or(&transfer.id)),
             };
-            let step = Step::Try(row.submission.on_trial(trial));
-            // Nobody here knows how much a sweep needs.
-            may_pay &= transfer.up_to().is_none();
-            needed = needed.saturating_add(transfer.amount);
+            let trial = row.submission.on_trial(trial);
+            let step =
+                if may_pay && previous.is_none() { Step::Open(trial) } else { Step::Try(trial) };
             previous = Some(transfer.id.clone());
             (row.was_tried, self.trials) = (true, self.trials + 1);
             steps.push((row, step));

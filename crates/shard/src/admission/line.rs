@@ -49,8 +49,10 @@ pub(super) struct Line {
     reserved_by_visited: Reservations,
     /// The number of the place that is kept for each refused transfer.
     kept: HashMap<Transfer, u64>,
-    /// When the last place that has been kept for a row would end by itself.
+    /// When the places of the newest chain of rows that has come here would end by themselves.
     pub rows_until: Instant,
+    /// Whether the place that is being visited is that of a trial from an older chain.
+    pub has_newer_chain: bool,
     /// The tokens of funded transfers that found no room, until all that were ahead of them have left.
     pub overflowed_by: BTreeSet<TokenId>,
     pub fundings: Fundings,
@@ -58,6 +60,8 @@ pub(super) struct Line {
     pub has_news: bool,
     /// Whether a place has been given up in this review, so that all behind it are due.
     pub has_moved: bool,
+    /// Whether a row has been paid in this review, in the place that was kept for it.
+    pub has_paid_row: bool,
     /// When it is on the agenda.
     pub due: Option<Instant>,
     pub paused_until: Instant,
@@ -123,10 +127,12 @@ impl Line {
             reserved_by_visited: Reservations::default(),
             kept: HashMap::default(),
             rows_until: now,
+            has_newer_chain: false,
             overflowed_by: BTreeSet::new(),
             fundings: Fundings::default(),
             has_news: false,
             has_moved: false,
+            has_paid_row: false,
             due: None,
             paused_until: now,
         }
@@ -139,11 +145,12 @@ impl Line {
 
     /// Gives a transfer the place that is kept for it, or else the last.
     pub fn join(&mut self, mut waiter: Waiter) {
+        self.rows_until = self.rows_until.max(waiter.chain_ends.unwrap_or(self.rows_until));
         let transfer = &waiter.submission.transfer;
         let Some(number) = self.kept.remove(transfer) else { return self.push(waiter) };
         let place = self.place(number, transfer);
         if let Place::Kept(kept) = place {
-            waiter.placed_at = kept.placed_at;
+            (waiter.placed_at, waiter.is_row) = (kept.placed_at, kept.is_for_row);
         }
         *place = Place::Taken(waiter);
     }
@@ -163,7 +170,7 @@ impl Line {
     }
 
     /// The place that is kept for this transfer.
-    pub fn kept(&mut self, transfer: &Transfer) -> Option<&Kept> {
+    pub fn kept(&mut self, transfer: &Transfer) -> Option<&mut Kept> {
         match self.place(*self.kept.get(transfer)?, transfer) {
             Place::Kept(kept) => Some(kept),
             Place::Taken(_) => None,
@@ -258,18 +265,23 @@ impl Line {
     }
 
     /// What those ahead of `transfer` reserve of the balance, and of the hold that it draws on.
+    ///
+    /// A trial goes ahead of its own funding, which no roll call can see yet. If it took the money that has come
+    /// for a later batch's row, that row would be rejected. So it must leave what those behind it reserve too.
     pub fn reserved(&self, transfer: &Transfer) -> Mode {
         if planted::bug("no-claims") {
             return Mode::default();
         }
-        let ahead = if self.is_in_step { &self.reserved_by_visited } else { &self.reserved_by_all };
+        let is_ahead_of_some = self.is_in_step && !self.has_newer_chain;
+        let ahead =
+            if is_ahead_of_some { &self.reserved_by_visited } else { &self.reserved_by_all };
         ahead.against(transfer)
     }
 
     /// Goes on with the review under way, or begins one. If there is news, every waiter is due in it.
     pub fn begin_step(&mut self) {
         if self.unvisited == 0 && self.visited.is_empty() {
-            self.unvisited = self.rest.len();
+            (self.unvisited, self.has_paid_row) = (self.rest.len(), false);
             self.has_moved = std::mem::take(&mut self.has_news);
         }
         self.is_in_step = true;
@@ -287,6 +299,7 @@ impl Line {
         self.reserved_by_all.remove(place.transfer());
         match place {
             Place::Taken(waiter) if self.has_moved || waiter.retry_at <= now => {
+                self.has_newer_chain = waiter.chain_ends.is_some_and(|it| it < self.rows_until);
                 return Some(waiter);
             }
             Place::Kept(kept) if kept.until <= now => {
@@ -300,7 +313,7 @@ impl Line {
 
     /// Says when the next step is wanted, unless the line is empty.
     pub fn end_step(&mut self, now: Instant) -> Option<Instant> {
-        self.is_in_step = false;
+        (self.is_in_step, self.has_newer_chain) = (false, false);
         if !self.has_waiters() {
             self.overflowed_by.clear();
         }

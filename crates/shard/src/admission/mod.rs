@@ -190,7 +190,9 @@ impl Admission {
             Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
             Verdict::Blocked(obstacle)
                 if trial.is_some_and(|it| {
-                    obstacle == Obstacle::Shortfall || matches!(it, Trial::Leaving(..))
+                    obstacle == Obstacle::Shortfall
+                        || matches!(it, Trial::Leaving(..))
+                        || self.lines.get(&transfer.id.wallet).is_some_and(|it| it.has_newer_chain)
                 }) =>
             {
                 Ok(Decision::Refused(Refusal::FundsPending(None)))
@@ -373,6 +375,9 @@ impl Admission {
         let decision = match tried {
             Ok(decision) => decision,
             Err(delay) => {
+                if self.line(wallet).has_paid_row {
+                    waiter.forget_roll_call();
+                }
                 let mut prospect = self.prospect(now, &waiter.submission, peers);
                 if delay == Delay::Blocked(Obstacle::Shortfall)
                     && waiter.awaits_unfitting_offers(cx.books, speculation, review.roll)
@@ -418,7 +423,10 @@ impl Admission {
                 }
             }
         };
-        self.line(wallet).has_moved = true;
+        let line = self.line(wallet);
+        line.has_moved = true;
+        line.has_paid_row |=
+            waiter.is_row && matches!(decision, Decision::Tentative(_) | Decision::Posted);
         let submission = match (&decision, waiter.chain_ends) {
             (Decision::Refused(Refusal::FundsPending(_)), Some(until)) => {
                 let (submission, kept) = waiter.into_row_place(until);

@@ -12,7 +12,7 @@ use std::{
 use foldhash::quality::FixedState;
 use tollgate_ledger::{Transfer, TransferId};
 use tollgate_speculation::Obstacle;
-use tollgate_wire::{Refusal, Trial};
+use tollgate_wire::{RETRY_AFTER, Refusal, Trial};
 
 use super::{
     Admission,
@@ -70,20 +70,42 @@ impl Admission {
 
     /// Gives a row whose trial has failed the last place in its line, unless it has one.
     pub fn place_row(&mut self, now: Instant, row: &Submission, budgets: &mut Budgets) {
-        let Submission { transfer, sender, .. } = row;
-        let (id, wallet) = (&transfer.id, transfer.id.wallet);
-        let Some(&until) = self.chains.get(id) else { return };
-        if self.kept_delay(transfer).is_some() {
-            return;
+        let Some(&until) = self.chains.get(&row.transfer.id) else { return };
+        if self.kept_delay(&row.transfer).is_none() && !self.place(now, row, until, budgets) {
+            self.break_chain(&row.transfer.id);
         }
-        let bytes = PLACE_BYTES + transfer.details.heap_bytes();
+    }
+
+    /// Keeps the place of a payment that a doubling's pause has put off, as if it were a row. Its client resends
+    /// it without telling its caller, so later ones must not pass it if the doubling is called off.
+    #[cold]
+    pub fn place_paused(&mut self, now: Instant, payment: &Submission, budgets: &mut Budgets) {
+        let (transfer, until) = (&payment.transfer, now + RETRY_AFTER);
+        match self.lines.get_mut(&transfer.id.wallet).and_then(|line| line.kept(transfer)) {
+            _ if transfer.payer().is_none() || payment.trial().is_some() => {}
+            Some(kept) => kept.until = kept.until.max(until),
+            None => _ = self.place(now, payment, until, budgets),
+        }
+    }
+
+    /// Keeps the last place in its line for a row, and says whether there was room for that.
+    fn place(
+        &mut self,
+        now: Instant,
+        row: &Submission,
+        until: Instant,
+        budgets: &mut Budgets,
+    ) -> bool {
+        let Submission { transfer, sender, .. } = row;
+        let (wallet, bytes) = (transfer.id.wallet, PLACE_BYTES + transfer.details.heap_bytes());
         let Ok(permit) = budgets.admit_payment(sender.caller, wallet, Class::RowPlace, bytes)
         else {
-            return self.break_chain(id);
+            return false;
         };
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.keep(Kept::for_row(transfer, now, until, permit));
         self.schedule(wallet, until);
+        true
     }
 
     /// Whether a waiter that other places hold up goes on waiting beyond `wait`, which is `funds_wait_ms`.

@@ -91,6 +91,8 @@ pub(crate) struct Waiter {
     pub(super) placed_at: Instant,
     /// If it is a [row](super::rows) on trial: until when its place is kept, should that fail.
     pub(super) chain_ends: Option<Instant>,
+    /// Whether its place had been kept for it as for a row.
+    pub(super) is_row: bool,
     /// The number of the roll call that it needs, once it has asked for one.
     roll_call: Option<u64>,
     /// How many offers had been [heard](Speculation::offers_heard) when it first found that call over.
@@ -114,6 +116,7 @@ impl Waiter {
             retry_at: now,
             placed_at: now,
             chain_ends: None,
+            is_row: false,
             roll_call: None,
             offers_heard: None,
         }
@@ -165,6 +168,12 @@ impl Waiter {
     pub(super) fn into_row_place(self, until: Instant) -> (Submission, Kept) {
         let kept = Kept::for_row(&self.submission.transfer, self.placed_at, until, self._permit);
         (self.submission, kept)
+    }
+
+    /// A row ahead of it has been paid, perhaps with this one's money. That row's own funding may have been
+    /// acknowledged after this one's roll call, so it needs another.
+    pub(super) fn forget_roll_call(&mut self) {
+        (self.roll_call, self.offers_heard) = (None, None);
     }
 
     pub(super) fn needs_roll_call(&self) -> bool {

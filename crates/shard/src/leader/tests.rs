@@ -101,6 +101,42 @@ fn a_caller_has_time_to_confirm_its_closing_before_another_spoils_its_number() {
     });
 }
 
+/// Bug 672.
+#[test]
+fn a_payment_that_a_pause_has_put_off_is_not_passed_once_the_doubling_is_called_off() {
+    let payer = "2".parse().unwrap();
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let funds = Transfer::new("2:funds".parse().unwrap(), Kind::Issue, Amount(1));
+    let funds = Op::Post(funds, tollgate_ledger::Acceptance::Durable);
+    for op in [Op::Begin(1, [0; 32], 0), Op::Open(vec![payer, "4".parse().unwrap()]), funds] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let mut sinks = Sinks::default();
+    let cx = &mut sinks.at(Instant::now(), &books, &archive);
+    let leader = &mut Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    let pay = |leader: &mut Leader, cx: &mut Context, key| {
+        let id = format!("2:{key}").parse().unwrap();
+        let transfer = Transfer::new(id, Kind::Payment("4".parse().unwrap()), Amount(1));
+        submit(leader, cx, caller(key), transfer, Tier::Safe, false, Vec::new())
+    };
+    leader.pause(cx.now, cx.books, 1, Box::default());
+    for key in [1, 2, 1, 2] {
+        cx.now += Duration::from_millis(400);
+        assert_eq!(pay(leader, cx, key), Err(Refusal::Undecided));
+        review_waiting(leader, cx);
+    }
+    leader.end_pause(cx.now, cx.books, ReshardStep::Resume(1));
+    for key in [2, 1] {
+        cx.now += Duration::from_millis(10);
+        pay(leader, cx, key).unwrap();
+        review_waiting(leader, cx);
+    }
+    let paid = leader.commons.proposer.queued().iter().filter_map(|op| {
+        if let Op::Post(transfer, _) = op { Some(transfer.id.to_string()) } else { None }
+    });
+    assert_eq!(Vec::from_iter(paid), ["2:1"]);
+}
+
 #[test]
 fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {

@@ -139,6 +139,25 @@ stories! {
         wait 5000ms
         pay bob carol 50 safe as 2                => completed
     "
+    a_trial_does_not_take_what_has_come_for_a_later_batchs_row: "
+        fund alice 100; fund bob 1; fund carol 1
+        pay bob carol 60 safe as first trial      => refused, FundsPending
+        pay bob carol 60 safe as second trial     => refused, FundsPending
+        pay alice bob 60 safe                     => completed
+        pay bob carol 60 safe as first trial      => refused, FundsPending
+    "
+    nor_is_that_row_rejected_if_the_earlier_one_takes_its_money_once_its_own_is_on_its_way: "
+        fund alice 100; fund bob 1; fund carol 1; fund dave 100
+        pay bob carol 60 safe as first trial      => refused, FundsPending
+        stall alice towards bob for 60ms
+        pay alice bob 60 fast                     => debited
+        send bob carol 60 safe as second
+        wait 50ms
+        stall dave towards bob for 100ms
+        pay dave bob 60 fast                      => debited
+        pay bob carol 60 safe as first            => completed
+        status bob:second                         => completed
+    "
     a_row_gets_no_place_if_its_gateway_would_never_withdraw_it: "
         fund bob 50; fund carol 1
         pay bob carol 100 safe trial unopened     => refused, FundsPending
@@ -174,4 +193,16 @@ fn payments_that_wait_behind_rows_do_not_all_give_up_at_the_same_time() {
     };
     let waiting = (0..30).filter(is_waiting).count();
     assert!((5..=25).contains(&waiting), "{waiting} of 30 still wait after 700 ms");
+}
+
+/// What is left of bug 676. The money comes before the later batch's row has its place.
+#[test]
+#[should_panic(expected = "insufficient_funds")]
+fn a_trial_leaves_a_later_batchs_money_although_that_batchs_row_is_late() {
+    tollgate_sim::tell(
+        "fund alice 100; fund bob 1; fund carol 1
+        pay alice bob 60 safe                     => completed
+        pay bob carol 60 safe as first trial      => completed
+        pay bob carol 60 safe as second           => completed",
+    );
 }

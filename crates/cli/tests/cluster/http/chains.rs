@@ -284,6 +284,46 @@ async fn rows_that_are_given_up_hold_up_no_other_payment() {
     assert_eq!(send_batch(&http, &[row("tea", bob, shop, 10)]).await, ["completed"]);
 }
 
+/// Bug 673. The supplier's window is full, so the shop's first row is refused, with or without a funding before it.
+#[tokio::test]
+async fn no_later_row_spends_what_a_refused_row_needs() {
+    let dev = Dev::start_with(2, 1, |config| config.settings.window = Some(1)).await;
+    let (http, supplier, till) = (Http::new(&dev), dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    let (buyer, rich) = (dev.wallet(0, 101).await, dev.wallet(0, 100).await);
+    let poor = dev.wallet(0, 0).await;
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+    let mut filler = row("filler", buyer, supplier, 1);
+    filler["tier"] = json!("fast");
+    until(async || send_batch(&http, &[filler.clone()]).await, |it| it == &["debited"]).await;
+
+    let mut rows = vec![row("sale", buyer, poor, 100)];
+    for shop in [poor, rich] {
+        let refund = row(&format!("refund-{shop}"), supplier, shop, 100);
+        rows.extend([row("order", shop, supplier, 100), refund, row("sweep", shop, till, 100)]);
+    }
+    let words = until(async || send_batch(&http, &rows).await, |it| it[1] == "window_full").await;
+    assert_eq!([&words[3], &words[6]], ["funds_pending"; 2], "{words:?}");
+    dev.fault(Action::Heal, 1).await.unwrap();
+    assert_eq!(decide(&http, &rows).await, ["completed"; 7]);
+}
+
+/// Bug 675. The rent's places would last for 5 s, and the loan's answer takes seconds too.
+#[tokio::test]
+async fn nor_do_the_rows_of_a_caller_that_has_hung_up() {
+    let dev = Dev::start_with(2, 1, |config| config.settings.funds_wait_ms = 60_000).await;
+    let (http, bob, shop) = (Http::new(&dev), dev.wallet(0, 11).await, dev.wallet(0, 0).await);
+    let bank = dev.wallet(1, 100).await;
+    dev.fault(Action::PauseLeader, 1).await.unwrap();
+    let rows = [row("loan", bank, bob, 5), row("fee", bob, shop, 1), row("rent", bob, shop, 12)];
+    let began = std::time::Instant::now();
+    tokio::select! {
+        words = send_batch(&http, &rows) => panic!("{words:?}"),
+        _ = until(async || dev.finals([shop]).await, |it| it == &[1]) => {}
+    }
+    assert_eq!(decide(&http, &[row("tea", bob, shop, 10)]).await, ["completed"]);
+    assert!(began.elapsed().as_secs() < 5);
+}
+
 /// Bug 579. The group's ID is that of its fee, and it waits for a loan that is two payments away.
 #[tokio::test]
 async fn a_spend_that_names_a_group_waits_for_all_its_members() {

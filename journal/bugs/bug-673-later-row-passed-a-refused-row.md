@@ -1,0 +1,13 @@
+# Bug 673: a later row spent what a refused row needed
+
+**Found by** an independent tester of the clients (a model), and by one of the core (a model) with connections that were reset.
+
+**How it showed.** A batch paid a shop 100, the shop paid B 100, B paid it back, and the shop paid C. The shop's first row got `window_full`. Its second was then paid with the first one's money, and two funded rows were rejected at the resend.
+
+**Cause.** A row that was sent as it stood was forgotten, although later rows of its payer still went on trial ahead of their fundings.
+
+**Fix.** All the rows of a payer whom the batch funds go through one place, also those before the first funding. One that is sent while later ones still wait is watched like a trial: their trials leave its amount, and an answer that decides nothing stops them. A payer's last rows are not watched, so a funded payroll costs what it did.
+
+**Test.** `no_later_row_spends_what_a_refused_row_needs`.
+
+**What is unchanged.** Rows whose fundings are all decided go together. If one is refused and keeps no place, a later one can pass it, which matters only if the payer cannot pay both.

@@ -1,0 +1,11 @@
+# Bug 677: a withdrawal ended the places of its batch's resend
+
+**Found by** an independent tester of the core (a model). It came with the fix of bug 577, and was never released.
+
+**How it showed.** A leader went silent as a gateway gave a row up. The batch was resent 1.3 s later, and a later request took its row's money.
+
+**Cause.** A withdrawal is always answered with `funds_pending`. Once it was in doubt, the client resent it every 10 ms for 5 s, as in [bug 671](bug-671-trial-in-doubt-was-resent-for-ever.md).
+
+**Fix.** That bug's fix ends it at its first answer. It also has a deadline of half the second that a caller waits before resending.
+
+**Test.** That of bug 671. None shows the deadline.
