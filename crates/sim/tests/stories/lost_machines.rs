@@ -136,6 +136,7 @@ stories! {
         set lost_after_ms 3000
         five seats
         fund alice 100
+        separate alice from bob; separate alice from carol; separate alice from dave
         cut 0,1,2,3,4 of alice from 0,1,2,3,4 of alice; restart shard of alice; wait 5000ms
         reconnect; cut off seat 4 of alice; wait 2000ms
         trouble of seat 0 of alice     => strict

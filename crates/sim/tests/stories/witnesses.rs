@@ -153,6 +153,7 @@ stories! {
         it waits for good
     "
     an_empty_disk_that_has_read_no_report_is_not_taken_for_one_at_its_first_start: "
+        the last version               # which sends no report through another shard
         set rejoin_grace_ms 5000       # so that his shard elects nobody yet
         {A_CREDIT_ON_ONE_DISK}
         stop shard of alice; stop seat 0 of bob; kill seat 1 of bob; kill seat 2 of bob; reconnect
