@@ -12,7 +12,7 @@ use crate::{
     fetch::CatchUp,
     joiner::{CopyReport, Heir},
     recovery::{
-        Flood,
+        Flood, Tunnel,
         messages::{Progress, Question, Testimony},
     },
     routing::RoutingMessage,
@@ -73,6 +73,8 @@ pub(crate) enum Body {
     Doubling(Box<crate::doubling::Message>),
     /// From version 19, from a joiner to the other seats, and from them to the seat's holder: which process it is.
     Heir(Heir),
+    /// From version 20, between two replicas of a shard without a leader, by way of any others.
+    Tunnel(Box<Tunnel>),
 }
 
 impl PeerMessage {
@@ -84,6 +86,7 @@ impl PeerMessage {
     /// Whether it is part of a search for a route, which every replica of two shards passes on.
     pub fn is_flood(&self) -> bool {
         matches!(self.0, Body::Routing(RoutingMessage::Discovery(_)) | Body::Flood(_))
+            || matches!(&self.0, Body::Tunnel(it) if matches!(**it, Tunnel::Search(_)))
     }
 
     /// The cluster file inside, if that is all it is.

@@ -121,6 +121,6 @@ impl Versioning {
 }
 
 /// The stage of these books, or the one that their shard's first leader will give them.
-fn stage_of(books: &Books, cluster: &Cluster) -> Stage {
+pub(crate) fn stage_of(books: &Books, cluster: &Cluster) -> Stage {
     books.stage().max(cluster.first_stage())
 }

@@ -7,6 +7,7 @@
 //! | `witnesses` | asks the other shards what they saw, and compares books with them. Begin here |
 //! | `inquiry`, `messages` | get one such question to every shard, and gather the answers |
 //! | `floods` | do so by any route, once the usual ones have failed |
+//! | `tunnels` | lets two replicas of one shard meet by any route, so that their answers count |
 //! | `summons`, `accounts`, `rehearsal` | answer another shard's question |
 //! | `lost` | hands out the end of its log, if an operator has declared its machine lost |
 //! | `put_back` | asks whether the log of a superseded disk rests on anything that is lost |
@@ -19,6 +20,7 @@ pub(crate) mod messages;
 mod put_back;
 mod rehearsal;
 mod summons;
+mod tunnels;
 mod witnesses;
 
 use std::time::{Duration, Instant};
@@ -29,7 +31,11 @@ use tollgate_wire::{Cluster, Node, Trouble};
 
 pub use self::accounts::short_nonce;
 use self::{accounts::Tail, witnesses::Witnesses};
-pub(crate) use self::{floods::Flood, inquiry::CROWDED_SHARDS};
+pub(crate) use self::{
+    floods::Flood,
+    inquiry::CROWDED_SHARDS,
+    tunnels::{Tunnel, Tunnels},
+};
 use crate::{Output, local::Local};
 
 /// While very many shards reconcile, their questions can hold heartbeats up, and each new leader adds its own.

@@ -7,13 +7,16 @@
 //! it closes the earlier connection. So a process that is met through a third is known by *hearsay*, until it is
 //! heard directly. Hearsay replaces a process, or is replaced, only by one that says it *succeeds* that very
 //! process. Whoever gets a message that is meant for another in its own seat may say so, since that one ran earlier.
+//!
+//! If no third reaches both, the caller may find a longer route, which is a *tunnel*. The same rules hold for that.
+//! It also carries copies of a log, since the longest may lie at its far end. It never carries a vote or an append.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Consensus;
 use crate::entry::BySeat;
 use crate::message::{Body, Incarnation, Route, STRANGER};
-use crate::{Message, Seat};
+use crate::{Message, Output, Seat};
 
 #[derive(Default)]
 pub(super) struct Detours {
@@ -31,16 +34,44 @@ struct Peer {
     /// When an answer, and when a greeting, last went to it through others. Each copy may be answered,
     /// so without a pause, twins that keep mistaking each other would multiply them.
     relayed_at: [Option<Instant>; 2],
+    /// When a third replica last brought its report.
+    heard_through_third_at: Option<Instant>,
 }
 
 /// How a message has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Way {
     Direct,
+    /// Through a third replica of the shard.
     Relayed,
+    /// By a route that the caller has found.
+    Tunnelled,
 }
 
 impl Consensus {
+    /// The peers that it needs for a floor, and for so long has heard neither directly nor through a third.
+    pub fn missed_peers(&self, time: Duration) -> Vec<Seat> {
+        if !self.config.strict || !self.recovery.rejoin.seeks_floor() || self.has_leader() {
+            return Vec::new();
+        }
+        let is_missed = |&seat: &Seat| {
+            let relayed_at = self.recovery.detours.peers[usize::from(seat)].heard_through_third_at;
+            self.silence(seat) >= time && relayed_at.is_none_or(|at| self.now >= at + time)
+        };
+        self.roster.seated_peers(&self.config).filter(is_missed).collect()
+    }
+
+    /// Takes one of the [detoured](Output::detoured) messages of the process in seat `author`.
+    pub fn handle_tunnelled(&mut self, now: Instant, author: Seat, message: Message) {
+        let may_be_tunnelled = match &message.body {
+            Body::Detour(route, _) => (route.author, route.target) == (author, self.config.seat),
+            body => is_copying_log(body),
+        };
+        if may_be_tunnelled && !self.has_leader() {
+            self.receive(now, author, Way::Tunnelled, message);
+        }
+    }
+
     /// Whether what comes from `seat`, and names no process, may be taken. If not, it may be from a predecessor
     /// of the one that we have met. A round trip settles that.
     pub fn admits(&mut self, seat: Seat) -> bool {
@@ -59,6 +90,7 @@ impl Consensus {
         &mut self,
         now: Instant,
         from: Seat,
+        way: Way,
         mut message: Message,
     ) -> Option<(Seat, Way, Message)> {
         let (mut author, mut succeeds) = (from, None);
@@ -78,7 +110,7 @@ impl Consensus {
         if !self.is_peer(author) || self.roster.is_fenced(author, &message) {
             return None;
         }
-        let way = if author == from { Way::Direct } else { Way::Relayed };
+        let way = if author == from { way } else { Way::Relayed };
         let met = self.roster.met()[usize::from(author)];
         // One that cannot hear us may have an empty disk, and then does not know that it may send a detour.
         let may_be_deaf = message.to == STRANGER
@@ -88,29 +120,36 @@ impl Consensus {
         if succeeds.is_some() || may_be_deaf {
             peer.detoured_at = Some(now);
         }
+        if way == Way::Relayed {
+            peer.heard_through_third_at = Some(now);
+        }
         if message.to != STRANGER && !self.roster.is_for_us(&message) {
             peer.mistaken_for = message.to;
         }
         if message.from == met {
-            peer.is_hearsay &= way == Way::Relayed;
+            peer.is_hearsay &= way != Way::Direct;
         } else if matches!(message.body, Body::Report(_)) {
-            let needs_proof = met != STRANGER && (peer.is_hearsay || way == Way::Relayed);
+            let needs_proof = met != STRANGER && (peer.is_hearsay || way != Way::Direct);
             if needs_proof && succeeds != Some(met) {
                 self.unsettle();
                 self.hail(author);
                 return None;
             }
-            peer.is_hearsay = way == Way::Relayed;
+            peer.is_hearsay = way != Way::Direct;
         }
         Some((author, way, message))
     }
 
-    /// Sends the reports among `messages[first..]` by detours where need be, and adds those of others.
-    pub(crate) fn add_detours(&mut self, messages: &mut Vec<(Seat, Message)>, first: usize) {
+    /// Sends the reports among the messages from the `first` on by detours where need be, and adds those of others.
+    pub(crate) fn add_detours(&mut self, out: &mut Output, first: usize) {
+        let Output { messages, detoured, .. } = out;
         for at in first..messages.len() {
             let (target, message) = &mut messages[at];
-            let Body::Report(report) = &message.body else { continue };
             let target = *target;
+            if is_copying_log(&message.body) && self.needs_detour(target) {
+                detoured.push((target, message.clone()));
+            }
+            let Body::Report(report) = &message.body else { continue };
             if !self.needs_detour(target) {
                 continue;
             }
@@ -125,6 +164,7 @@ impl Consensus {
             let message = message.clone();
             let thirds = self.config.peers().filter(|&it| it != target && !self.is_quiet(it));
             messages.extend(thirds.map(|third| (third, message.clone())));
+            detoured.push((target, message));
         }
         let to_pass_on = std::mem::take(&mut self.recovery.detours.to_pass_on);
         if !self.is_halted() {
@@ -145,15 +185,19 @@ impl Consensus {
     }
 
     /// A leader gives floors and answers other shards without any such meeting.
-    fn has_leader(&self) -> bool {
+    pub fn has_leader(&self) -> bool {
         self.role.leads() || (self.leader().is_some() && !self.election.is_leaderless(self.now))
     }
+}
+
+fn is_copying_log(body: &Body) -> bool {
+    matches!(body, Body::FetchLog { toward: None, .. } | Body::LogChunk(_))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, Disk, Output, Position, Recovered};
+    use crate::{Config, Disk, Position, Recovered};
 
     fn start(seat: Seat, incarnation: Incarnation, now: Instant) -> Consensus {
         let recovered = Recovered::new(Disk::Founding, Position::default());

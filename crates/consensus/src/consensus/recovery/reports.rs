@@ -121,15 +121,19 @@ impl Consensus {
             // What it knows to be committed still counts, but other shards have been answered without its log.
             return;
         }
-        if way == Way::Relayed {
-            return self.recovery.rejoin.note_relayed_report(self.now, from, report);
-        }
         let last = match report.doubt {
             Doubt::Superseded => Position::default(),
             _ => report.last.max(report.relayable.unwrap_or_default()),
         };
-        self.log_fetch.note_log(self.now, from, last);
-        self.recovery.rejoin.note_report(self.now, from, report);
+        if way != Way::Relayed {
+            self.log_fetch.note_log(self.now, from, last);
+        }
+        match way {
+            Way::Direct => self.recovery.rejoin.note_report(self.now, from, report),
+            Way::Relayed | Way::Tunnelled => {
+                self.recovery.rejoin.note_relayed_report(self.now, from, report)
+            }
+        }
     }
 
     fn learn(&mut self, known: &BySeat<Known>) {
