@@ -106,7 +106,7 @@ pub(crate) struct Tail {
     /// The entries that it was read from and to. Many shards may ask at once, so it is kept.
     span: (Position, Position),
     channels: BTreeMap<ShardId, Additions>,
-    /// The receipts that it would write, refunds included, once some peer has needed that.
+    /// The receipts that it would write, once some peer has needed that.
     rehearsed: Option<BTreeMap<ShardId, Vec<Head>>>,
 }
 
@@ -116,9 +116,6 @@ struct Additions {
     reported: u64,
     recorded: Record,
     lineage: Option<Vec<Stretch>>,
-    /// Refunds are left out, since only applying shows them. The heads after one then match none of
-    /// the peer's, which calls for a rehearsal.
-    written: Vec<Head>,
 }
 
 impl Tail {
@@ -134,13 +131,14 @@ impl Tail {
         if consensus.commit_index() > applied.index {
             return None;
         } else if self.span != span {
-            *self = Self::read(span, books, consensus)?;
+            *self = Self::read(span, consensus)?;
         }
         let (channel, nothing) = (books.channel(peer), Additions::default());
         let added = self.channels.get(&peer).unwrap_or(&nothing);
-        let mut has_written = channel.may_have_delivered(theirs) || added.written.contains(&theirs);
+        let mut has_written = channel.may_have_delivered(theirs);
         // A follower's log is often behind, and then its leader answers.
-        if !has_written && added.received.is_some() && consensus.leader().is_none() {
+        let is_leader_enough = consensus.has_leader() && applied.term == consensus.term();
+        if !has_written && !is_leader_enough && span.0 != span.1 {
             let batches =
                 consensus.unapplied_after(applied).filter_map(|it| Batch::decode(&it.data));
             let written =
@@ -163,7 +161,7 @@ impl Tail {
     }
 
     /// Gives none unless all those entries are in memory.
-    fn read(span: (Position, Position), books: &Books, consensus: &Consensus) -> Option<Self> {
+    fn read(span: (Position, Position), consensus: &Consensus) -> Option<Self> {
         let (mut channels, mut index) = (BTreeMap::<_, Additions>::new(), span.0.index);
         for entry in consensus.unapplied_after(span.0) {
             index += 1;
@@ -188,15 +186,6 @@ impl Tail {
                     added.recorded =
                         added.recorded.followed_by(Record { leader, ..added.recorded });
                     added.lineage = Some(lineage.clone());
-                } else {
-                    for part in op.posts().flat_map(|(transfer, _)| transfer.parts()) {
-                        let Some(peer) = part.payee().and_then(|it| books.remote(it)) else {
-                            continue;
-                        };
-                        let written = &mut channels.entry(peer).or_default().written;
-                        let last = written.last().unwrap_or(&books.channel(peer).sent);
-                        written.push(last.then(&part, None));
-                    }
                 }
             }
         }

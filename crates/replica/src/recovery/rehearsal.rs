@@ -1,5 +1,5 @@
 //! Works out the receipts that the end of a log would write, by applying it to a copy of the books.
-//! Only that shows which credits would be refunded.
+//! Only that shows which credits would be refunded, and what the books add to a transfer, such as its asset.
 
 use std::collections::BTreeMap;
 

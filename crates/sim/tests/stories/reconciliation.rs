@@ -1097,3 +1097,22 @@ fn a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_sha
         ",
     );
 }
+
+/// Bug 661. No disk of Bob's shard knows that his payment has committed. Its receipt names the asset, and its op does not.
+#[test]
+fn a_payment_in_an_asset_that_no_disk_knows_to_be_committed_holds_up_no_other_shard() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1; fund carol 1
+        open erin beside bob in EUR; open fred beside alice in EUR; fund erin 100
+        wait 2000ms
+        send erin fred 80 safe; wait for an entry at seat 1 of alice; stop shard of bob
+        restart the client
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        pay alice carol 1 safe         => completed
+        balance fred                   => final 80
+        ",
+    );
+}
