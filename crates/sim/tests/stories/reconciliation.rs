@@ -154,6 +154,7 @@ stories! {
         balance alice                  => final 100
     "
     so_is_one_whose_logs_cannot_be_compared_unapplied: "
+        the last version               # which has no partial accounts
         keep a short log
         fund alice 100
         fund bob 100
