@@ -100,6 +100,33 @@ impl Account {
     }
 }
 
+/// How much of its log a witness accounts for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Accounting {
+    /// Nothing was asked, or it has yet to apply or to fetch what is committed.
+    None,
+    Whole(Account),
+    /// From version 20, that of its books and of the end of its log. Any log that holds one of these
+    /// entries has what lies between.
+    Partial(Account, Vec<Position>),
+}
+
+impl Accounting {
+    pub fn whole(&self) -> Option<Account> {
+        match self {
+            Self::Whole(account) => Some(*account),
+            Self::None | Self::Partial(..) => None,
+        }
+    }
+
+    pub fn account_mut(&mut self) -> Option<&mut Account> {
+        match self {
+            Self::Whole(account) | Self::Partial(account, _) => Some(account),
+            Self::None => None,
+        }
+    }
+}
+
 /// What the entries that are not known to be committed would add to each channel.
 #[derive(Default)]
 pub(crate) struct Tail {
@@ -127,28 +154,41 @@ impl Tail {
         (consensus, archive): (&Consensus, &impl Archive),
         (peer, theirs): (ShardId, Head),
     ) -> Option<Account> {
-        let span = (applied, consensus.last_position());
         if consensus.commit_index() > applied.index {
             return None;
-        } else if self.span != span {
-            *self = Self::read(span, consensus)?;
         }
-        let (channel, nothing) = (books.channel(peer), Additions::default());
-        let added = self.channels.get(&peer).unwrap_or(&nothing);
-        let mut has_written = channel.may_have_delivered(theirs);
+        let account = self.account_after(applied, books, consensus, peer)?;
+        let mut has_written = books.channel(peer).may_have_delivered(theirs);
         // A follower's log is often behind, and then its leader answers.
         let is_leader_enough = consensus.has_leader() && applied.term == consensus.term();
-        if !has_written && !is_leader_enough && span.0 != span.1 {
+        if !has_written && !is_leader_enough && applied != consensus.last_position() {
             let batches =
                 consensus.unapplied_after(applied).filter_map(|it| Batch::decode(&it.data));
             let written =
                 self.rehearsed.get_or_insert_with(|| rehearsal::written(books, archive, batches));
             has_written = written.get(&peer).is_some_and(|it| it.contains(&theirs));
         }
+        Some(Account { has_written, ..account })
+    }
+
+    /// What the `books` and the entries after `start` have taken from `peer`. It does not say what they have written.
+    pub fn account_after(
+        &mut self,
+        start: Position,
+        books: &Books,
+        consensus: &Consensus,
+        peer: ShardId,
+    ) -> Option<Account> {
+        let span = (start, consensus.last_position());
+        if self.span != span {
+            *self = Self::read(span, consensus)?;
+        }
+        let (channel, nothing) = (books.channel(peer), Additions::default());
+        let added = self.channels.get(&peer).unwrap_or(&nothing);
         Some(Account {
             received: added.received.unwrap_or(channel.received),
             reported: added.reported.max(channel.settled()),
-            has_written,
+            has_written: false,
             recorded: Record::of(books, peer).followed_by(added.recorded),
             has_parted: false,
             lacks_doubted: false,

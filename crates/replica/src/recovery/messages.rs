@@ -7,7 +7,7 @@ use tollgate_consensus::{Holder, MAX_SEATS, Position};
 use tollgate_ledger::{Books, Head, Nonce, ShardId, Stretch, Term};
 use tollgate_wire::{Node, Seat};
 
-use super::accounts::{Account, Record};
+use super::accounts::{Accounting, Record};
 
 /// What an inquiry asks of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,8 +133,8 @@ pub(crate) struct Testimony {
     pub will_reconcile: bool,
     /// Where its log ends. For want of an account, it may name a peer's entry that all of its log leads to.
     pub last: Position,
-    /// For a reconciliation, unless it has yet to apply or to fetch what is committed.
-    pub account: Option<Account>,
+    /// For a reconciliation.
+    pub account: Accounting,
     /// For a reconciliation. A complete list has an [end](Source::end).
     pub sources: Vec<Source>,
 }
@@ -145,9 +145,19 @@ impl Testimony {
         !self.leads && self.sources.last().is_none_or(|it| it.shard != self.asker.shard)
     }
 
-    /// Whether its log is sure to hold all of the `other`'s.
+    /// Whether it tells of all its log, and that is sure to hold all of the `other`'s.
     pub(super) fn covers(&self, other: &Self) -> bool {
-        self.last.has_leader_of(other.last) && self.last.index >= other.last.index
+        !matches!(self.account, Accounting::Partial(..)) && self.holds(other.last)
+    }
+
+    /// Whether it accounts for all that the `other`'s partial account leaves out.
+    pub(super) fn completes(&self, other: &Self) -> bool {
+        let Accounting::Partial(_, entries) = &other.account else { return false };
+        self.account.whole().is_some() && entries.iter().any(|&it| self.holds(it))
+    }
+
+    fn holds(&self, entry: Position) -> bool {
+        self.last.has_leader_of(entry) && self.last.index >= entry.index
     }
 
     pub(super) fn vacancy_count(&self) -> usize {

@@ -36,7 +36,7 @@ impl Asked {
     /// Whether any log that these processes go on with has the commit.
     fn is_confirmed(&self, seats: usize) -> bool {
         let answers = || self.answers.iter().flatten();
-        let holds = |it: &Testimony| it.account.is_some_and(|it| !it.lacks_doubted);
+        let holds = |it: &Testimony| it.account.whole().is_some_and(|it| !it.lacks_doubted);
         let Some(longest) = answers().max_by_key(|it| (it.last, holds(it))) else { return false };
         // One that has no floor yet will take that of the longest log among the processes that it has met.
         let will_hold =

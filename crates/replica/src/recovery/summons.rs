@@ -1,14 +1,14 @@
 //! Taking the messages of an inquiry, and testifying for another shard.
 
-use tollgate_ledger::{Archive, Head, ShardId};
+use tollgate_ledger::{Archive, Head, ShardId, VERSION_20};
 use tollgate_wire::{Node, Seat};
 
 use super::{
     Recovery,
-    accounts::{self, Account, Record},
+    accounts::{self, Account, Accounting, Record},
     messages::{Question, Source, Testimony},
 };
-use crate::{local::Local, message::Body};
+use crate::{local::Local, message::Body, versioning::stage_of};
 
 impl Recovery {
     pub(crate) fn handle(&mut self, own: &mut Local<impl Archive>, from: Node, body: Body) {
@@ -108,16 +108,21 @@ impl Recovery {
         if let Some(channel) = own.fetched_books.map(|it| it.channel(asker.shard)) {
             self.witnesses.note_word(asker.shard, channel.peer_term, channel.peer_index);
         }
-        let mut account = received.and_then(|it| self.account(own, asker.shard, it));
-        if let Some((account, inquiry)) = account.as_mut().zip(inquiry) {
+        let whole = received.and_then(|it| self.account(own, asker.shard, it));
+        let lacks_account = received.is_some() && whole.is_none();
+        let covering = own.consensus.covering_position().filter(|_| lacks_account);
+        let mut account = whole.map_or(Accounting::None, Accounting::Whole);
+        if lacks_account && covering.is_none() {
+            account = self.partial_account(own, asker.shard).unwrap_or(Accounting::None);
+        }
+        if let Some((account, inquiry)) = account.account_mut().zip(inquiry) {
             account.has_parted = inquiry.recorded.contradicts(own.books);
             let is_held =
                 |it: &Record| accounts::is_held(it, (own.applied, own.books), &*own.consensus);
             account.lacks_doubted = !inquiry.doubted.iter().all(is_held);
         }
-        let sources = inquiry.map(|it| self.sources(own, asker.shard, it, account.is_some()));
-        let lacks_account = received.is_some() && account.is_none();
-        let covering = own.consensus.covering_position().filter(|_| lacks_account);
+        let has_account = !matches!(account, Accounting::None);
+        let sources = inquiry.map(|it| self.sources(own, asker.shard, it, has_account));
         let testimony = Box::new(Testimony {
             asker,
             inquiry: inquiry.map(|it| it.name),
@@ -171,6 +176,14 @@ impl Recovery {
         let thirds = (0..books.shards()).filter(|&it| it != asker && it != books.shard());
         let end = has_account.then(|| Source::end(asker));
         thirds.map(source).filter(|it| it.record.commit.0 > 0).chain(end).collect()
+    }
+
+    /// A later leader may have replaced the end of its log, which is then in no other. It can read that without the history.
+    fn partial_account(&mut self, own: &Local<impl Archive>, peer: ShardId) -> Option<Accounting> {
+        let is_readable = stage_of(own.books, own.cluster()).active >= VERSION_20;
+        let (prefix, entries) = own.consensus.covered_prefix().filter(|_| is_readable)?;
+        let account = self.tail.account_after(prefix, own.books, &*own.consensus, peer)?;
+        Some(Accounting::Partial(account, entries))
     }
 
     /// Its side of the channel with `peer`, which has applied our receipts up to `theirs`.

@@ -45,7 +45,7 @@ use tollgate_ledger::{Batch, Books, Op, ShardId, Term};
 use tollgate_wire::{Cluster, Node, Seat, Trouble};
 
 use super::{
-    accounts::{has_begun_term, short_nonce},
+    accounts::{Accounting, has_begun_term, short_nonce},
     floods::Flood,
     inquiry::{Inquiry, LostMachines, inquiry_pause, other_shards, replicas, summons},
     messages::{Progress, Round, Source, Speakers, Testimony},
@@ -174,7 +174,7 @@ impl Witnesses {
         let is_current =
             |it: &&mut Inquiry| it.name == name && testimony.inquiry == Some(it.round_name());
         let Some(inquiry) = self.reconciliation.as_mut().filter(is_current) else { return };
-        if let Some(account) = &mut testimony.account {
+        if let Some(account) = testimony.account.account_mut() {
             // No commit that we still have is of a later term than the one which asks.
             let is_of_later_term =
                 account.recorded.commit.0 > applied.term && !planted::bug("asker-in-a-lower-term");
@@ -198,20 +198,24 @@ impl Witnesses {
         let will_reconcile = answers().filter(|it| it.will_reconcile).count()
             + testimony.vacancy_count()
             > usize::from(cluster.seat_count() / 2);
-        // A disk that has no account counts as an empty one if it is doubted. Nor does it matter if a log
-        // that has one holds all of its log.
+        // A disk that has no whole account counts as an empty one if it is doubted. Nor does it matter if a log
+        // that has one holds all of its log, or all that its partial account leaves out.
         let is_covered =
-            |log: &Testimony| answers().any(|it| it.account.is_some() && it.covers(log));
-        let rests_on_ours = |it: &Testimony| match it.account {
-            Some(account) => account.fits_or_lags(ours),
-            None => it.is_doubted || is_covered(it),
+            |log: &Testimony| answers().any(|it| it.account.whole().is_some() && it.covers(log));
+        let rests_on_ours = |log: &Testimony| match &log.account {
+            Accounting::Whole(account) => account.fits_or_lags(ours),
+            _ if log.is_doubted || is_covered(log) => true,
+            Accounting::Partial(account, _) => {
+                account.fits_or_lags(ours) && answers().any(|it| it.completes(log))
+            }
+            Accounting::None => false,
         };
         // A log that has gone on in a term below the lost one shows no gap, but it ends too soon.
         let reaches_record =
             |it: &Testimony| (it.last.term, it.last.index) >= (ours.peer_term, ours.peer_index);
         let do_all_fit = answers().all(rests_on_ours)
-            && answers().any(|it| it.account.is_some_and(|it| it.fits(ours)))
-            && answers().any(|it| it.account.is_some() && reaches_record(it));
+            && answers().any(|it| it.account.whole().is_some_and(|it| it.fits(ours)))
+            && answers().any(|it| it.account.whole().is_some() && reaches_record(it));
         // Such logs have gone back, and elect nobody. Had they gone on, they would end with another
         // leader, or a majority of them would reach beyond the end of a leader that was replaced.
         let stretch_of = |last: Position| {
@@ -227,21 +231,24 @@ impl Witnesses {
         };
         let lack_a_commit = answers().all(has_gone_back)
             && answers().filter(is_within_lineage).count() > usize::from(cluster.seat_count() / 2)
-            && answers().filter_map(|it| it.account).all(|it| it.fits_or_lags(ours));
-        let ends_doubts = |it: &Testimony| it.account.is_some_and(|it| !it.lacks_doubted);
+            && answers().filter_map(|it| it.account.whole()).all(|it| it.fits_or_lags(ours));
+        let ends_doubts = |it: &Testimony| it.account.whole().is_some_and(|it| !it.lacks_doubted);
         let is_in_doubt = inquiry.round.asked.0.contains_key(&shard);
         // A shard that serves has been compared with every other that does.
         let is_beyond_doubt = |leader: &Testimony| leader.may_serve || ends_doubts(leader);
         let does_leader_fit = inquiry.leader(shard, cluster).and_then(|it| {
-            Some(it.account?.fits(ours) && reaches_record(it) && is_beyond_doubt(it))
+            Some(it.account.whole()?.fits(ours) && reaches_record(it) && is_beyond_doubt(it))
         });
         // That promise binds only later leaders. One that is in place may serve on, so it must fit.
-        let is_bound = |it: &Testimony| !it.leads || it.account.is_some_and(|it| it.fits(ours));
+        let is_bound =
+            |it: &Testimony| !it.leads || it.account.whole().is_some_and(|it| it.fits(ours));
         // Nor does it undo what the shard has paid out, perhaps from another history of a third.
         let are_sources_named = |log: &Testimony| {
-            !log.omits_sources()
+            let lists = || answers().filter(|it| !it.omits_sources());
+            let is_whole = !matches!(log.account, Accounting::Partial(..));
+            (!log.omits_sources() && (is_whole || lists().any(|it| it.completes(log))))
                 || log.is_doubted
-                || answers().any(|it| !it.omits_sources() && it.covers(log))
+                || lists().any(|it| it.covers(log))
         };
         let is_enough = will_reconcile
             && (!inquiry.wants_sources() || answers().all(are_sources_named))
@@ -463,6 +470,14 @@ mod tests {
 
     /// Whether a second round hears shard 1, if its replicas all answer with these `sources`.
     fn is_heard(sources: &[Source], leader: Option<Seat>) -> bool {
+        is_heard_if(sources, leader, |_| {})
+    }
+
+    fn is_heard_if(
+        sources: &[Source],
+        leader: Option<Seat>,
+        change: impl Fn(&mut Testimony),
+    ) -> bool {
         let (cluster, books, applied) = (cluster(3), Books::new(0, 3), Position::default());
         let place = (&cluster, Node { shard: 0, seat: 0 });
         let mut witnesses = Witnesses::default();
@@ -470,7 +485,7 @@ mod tests {
         inquiry.begin_round(1, Vec::new(), Default::default(), place);
         let name = witnesses.reconciliation.insert(inquiry).round_name();
         for from in replicas(&cluster, 1) {
-            let testimony = Testimony {
+            let mut testimony = Testimony {
                 asker: place.1,
                 inquiry: Some(name),
                 via: None,
@@ -486,9 +501,14 @@ mod tests {
                 may_serve: false,
                 will_reconcile: true,
                 last: applied,
-                account: Some(Account::of_leader(&books, Default::default(), (1, Head::default()))),
+                account: Accounting::Whole(Account::of_leader(
+                    &books,
+                    Default::default(),
+                    (1, Head::default()),
+                )),
                 sources: sources.to_vec(),
             };
+            change(&mut testimony);
             witnesses.note_account(from, Box::new(testimony), place, (applied, &books));
         }
         !witnesses.reconciliation.unwrap().unheard.contains(&1)
@@ -500,6 +520,40 @@ mod tests {
         assert!(!is_heard(&[], None));
         assert!(is_heard(&[], Some(0)));
         assert!(is_heard(&[Source::end(0)], None));
+    }
+
+    /// Bug 255. The `partial` seats end with an entry of an earlier leader, and have taken so many receipts.
+    fn are_partial_accounts_enough(partial: &[Seat], received: u64, covered_at: u64) -> bool {
+        let at = |term, index| Position { term, index, nonce: term };
+        is_heard_if(&[Source::end(0)], None, |it| {
+            it.last = at(2, 9);
+            if partial.contains(&it.seat) {
+                let taken = (Head { sequence: received, hash: 0 }, 0, Default::default());
+                let account = Account::of_leader(&Books::new(1, 3), taken, (0, Head::default()));
+                it.account = Accounting::Partial(account, vec![at(2, covered_at), at(1, 5)]);
+                it.last = at(1, 8);
+            }
+        })
+    }
+
+    #[test]
+    fn a_partial_account_counts_only_if_it_fits_and_a_whole_one_has_the_rest() {
+        assert!(are_partial_accounts_enough(&[1, 2], 0, 9));
+        assert!(
+            !are_partial_accounts_enough(&[2], 1, 9),
+            "it has a credit that the asker never paid"
+        );
+        assert!(!are_partial_accounts_enough(&[1, 2], 0, 10), "only partial ones hold the rest");
+    }
+
+    /// A server of version 19 has an `Option` there.
+    #[test]
+    fn a_whole_account_and_none_keep_their_bytes() {
+        let account =
+            Account::of_leader(&Books::new(0, 3), Default::default(), (1, Head::default()));
+        for (new, old) in [(Accounting::None, None), (Accounting::Whole(account), Some(account))] {
+            assert_eq!(postcard::to_stdvec(&new).unwrap(), postcard::to_stdvec(&old).unwrap());
+        }
     }
 
     #[test]

@@ -175,6 +175,22 @@ stories! {
         wait 3000ms
         pay alice bob 1 safe           => completed
     "
+    but_the_end_of_a_log_can_be_compared_without_its_history: "
+        keep a short log
+        fund alice 100; fund bob 100; fund carol 1
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 2000ms
+        save seat 0 of bob; slow disks 0 of bob by 9000ms; cut 0 of bob from 1 of bob
+        send bob carol 1 safe; wait 100ms   # so that seat 2 has the longest log
+        stop shard of bob; slow disks of bob by 0ms; reconnect
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; roll back seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        wait 3000ms
+        redeem alice 1                 => completed
+    "
     shards_that_reboot_together_compare_what_their_logs_would_commit: "
         fund alice 100
         fund bob 100
@@ -1073,9 +1089,8 @@ fn bob_is_paid_through_carol(ending: &str) {
     ));
 }
 
-/// What is open of bug 255. Seat 2's log ends with an entry that the next leader has replaced.
+/// Bug 255. Seat 2's log ends with an entry that the next leader has replaced.
 #[test]
-#[should_panic(expected = "at `pay alice carol 1 safe`\n  left: \"no answer\"")]
 fn a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard() {
     tollgate_sim::tell(
         "
@@ -1139,4 +1154,29 @@ fn a_shard_that_has_reconciled_does_not_ask_again_because_a_replica_has_skipped(
             "
         ));
     }
+}
+
+/// Seats 0 and 2 of Bob's shard take a credit of 80 that the next leader replaces, and seat 2 is log-only.
+#[test]
+fn nor_does_one_whose_dead_entry_is_a_credit() {
+    tollgate_sim::tell(
+        "
+        five seats
+        keep a short log
+        fund alice 100; fund bob 100; fund carol 1; fund dave 1
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 2000ms
+        cut 0,2 of bob from 1,3,4 of bob; cut 1,3,4 of bob from 0,1,2,3,4 of alice
+        send alice bob 80 safe; wait for an entry at seat 2 of bob; wait 100ms
+        restart the client
+        stop seat 2 of bob; stop shard of alice; wait 2000ms; reconnect; wait 1000ms
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        pay alice carol 1 safe         => completed
+        ",
+    );
 }

@@ -176,12 +176,17 @@ impl Consensus {
     /// An entry of the last leader in a peer's log, if all of our own log is known to lie on the way to it.
     pub fn covering_position(&self) -> Option<Position> {
         let (last, reports) = (self.node.log().last(), self.recovery.rejoin.reports());
-        let covering =
-            reports.filter(|it| it.committed <= it.last && it.lineage.joins(last, it.committed));
-        covering
-            .map(|it| if it.committed.has_leader_of(it.last) { it.committed } else { it.last })
-            .filter(|it| it.term > last.term)
-            .max()
+        reports.filter_map(|it| it.covering(last)).filter(|it| it.term > last.term).max()
+    }
+
+    /// A committed entry after which all of its log is in memory, and some that only a log with that entry can hold.
+    /// Those are of the peers' last leaders, as far as their lineages tell.
+    pub fn covered_prefix(&self) -> Option<(Position, Vec<Position>)> {
+        let (log, reports) = (self.node.log(), || self.recovery.rejoin.reports());
+        let commits = reports().map(|it| it.committed.index).chain([self.commit_index()]);
+        let index = commits.filter(|&it| it >= log.memory_base().index).min()?;
+        let prefix = log.position(index)?;
+        Some((prefix, reports().filter_map(|it| it.covering(prefix)).chain([prefix]).collect()))
     }
 
     /// Whether its disk is empty, copied or old, or a peer may be about to show that it is.
