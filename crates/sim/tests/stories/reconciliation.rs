@@ -1058,12 +1058,13 @@ fn however_briefly_it_has_returned() {
 #[test]
 #[should_panic(expected = "left: \"books_disagree\"")]
 fn or_if_it_was_paid_through_a_third_shard_meanwhile() {
-    bob_is_paid_through_carol("trouble of seat 0 of bob => none");
+    bob_is_paid_through_carol("", "trouble of seat 0 of bob => none");
 }
 
 #[test]
 fn that_wait_ends_for_good_once_his_shard_is_vouched_for() {
     bob_is_paid_through_carol(
+        "the last version",
         "trouble of seat 0 of bob      => books_disagree
         vouch for seat 0 of bob; vouch for seat 1 of bob; vouch for seat 2 of bob; wait 3000ms
         restart shard of alice; restart shard of bob; wait 3000ms
@@ -1071,11 +1072,12 @@ fn that_wait_ends_for_good_once_his_shard_is_vouched_for() {
     );
 }
 
-fn bob_is_paid_through_carol(ending: &str) {
+fn bob_is_paid_through_carol(version: &str, ending: &str) {
     let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
     let [some, more] = [399, 4_200].map(|count| String::from_iter((1..=count).map(hand_over)));
     tollgate_sim::tell(&format!(
         "
+        {version}
         fund alice 100; fund bob 1; fund carol 1
         separate alice from bob
         {some}
