@@ -426,3 +426,26 @@ fn an_old_term_is_judged_exactly_while_another_shard_records_it_and_counts_as_lo
     apply(&mut books, succeed(5_000));
     assert!(books.have_gone_on_without((100, 1_000)));
 }
+
+/// Bug 431. A shard that is cut off may have learned of any of them through a third.
+#[test]
+fn every_term_since_the_one_that_another_shard_records_is_kept_until_it_tells_of_a_later() {
+    use tollgate_ledger::{Stage, Stretch, VERSION_20};
+    let (mut books, archive) = (Books::new(0, 2), &mut MemoryArchive::default());
+    let mut apply = |books: &mut Books, op| books.apply(&op, 0, archive).unwrap();
+    let succeed = |term| Op::Succeed(Stretch { term, nonce: 7, end: Some(10 * term) });
+    apply(&mut books, Op::Upgrade(Stage::at(VERSION_20)));
+    for term in 1..6_000 {
+        apply(&mut books, Op::Begin(term, [1; 32], 7));
+        if term == 100 {
+            apply(&mut books, Op::RecordedBy(1, 100));
+        }
+        apply(&mut books, succeed(term));
+    }
+    let commits = [(99, 990), (100, 1_000), (1_000, 10_000), (1_000, 10_001)];
+    assert_eq!(commits.map(|it| books.have_gone_on_without(it)), [true, false, false, true]);
+    assert_eq!([7, 8].map(|nonce| books.had_another_leader((1_000, nonce))), [false, true]);
+    apply(&mut books, Op::RecordedBy(1, 5_999));
+    apply(&mut books, succeed(6_000));
+    assert!(books.have_gone_on_without((1_000, 10_000)));
+}

@@ -1054,9 +1054,8 @@ fn however_briefly_it_has_returned() {
     bob_misses_thousands_twice(3_000);
 }
 
-/// What is open of bug 431. His shard cannot tell hers of the term that it has learned through Carol's.
+/// His shard cannot tell hers of the term that it has learned through Carol's.
 #[test]
-#[should_panic(expected = "left: \"books_disagree\"")]
 fn or_if_it_was_paid_through_a_third_shard_meanwhile() {
     bob_is_paid_through_carol("", "trouble of seat 0 of bob => none");
 }
