@@ -146,6 +146,9 @@ pub(crate) enum WitnessItem {
     Recorded(Term),
     /// Just before `Sources`: the lineages of the leaders that it names.
     Ancestry(Vec<(ShardId, Vec<Stretch>)>),
+    /// From version 20: the shards whose lineages a full `Ancestry` has left out, and the sender lacks.
+    /// The answer is those two items again, for these shards.
+    AskAncestry(Vec<ShardId>),
 }
 
 /// What leader balancing and the moving of seats need to know.

@@ -22,7 +22,8 @@ pub(super) type Version = u64;
 const ROWS_PER_CHANGE: usize = 4;
 
 /// The most lineages in a frame. Every link begins with them, so a large cluster cannot afford them all.
-const LINEAGES_MAX: usize = 64;
+/// The receiver asks for those of the rest that it lacks.
+pub(super) const LINEAGES_MAX: usize = 64;
 
 /// The earlier leaders of the shards that an item names. By those, the receiver can tell if their logs have only gone back.
 pub(super) fn ancestry(books: &Books, item: &WitnessItem) -> Option<WitnessItem> {
@@ -186,9 +187,16 @@ impl Sources {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{MemoryArchive, Stretch};
+    use std::time::Instant;
 
-    use super::*;
+    use tollgate_ledger::{
+        MemoryArchive, Stage, Stretch, VERSION_19, VERSION_20, Version as Release,
+    };
+
+    use super::{
+        super::{link::LinkMessage, message::Item, table::Peers},
+        *,
+    };
 
     /// Link `n` carries receipts after every `n` changes, so some find them all in `recent`.
     #[test]
@@ -223,6 +231,7 @@ mod tests {
                         WitnessItem::Lineage(_)
                         | WitnessItem::RenewBefore(_)
                         | WitnessItem::Recorded(_)
+                        | WitnessItem::AskAncestry(_)
                         | WitnessItem::Ancestry(_) => panic!("{item:?}"),
                     }
                 }
@@ -253,11 +262,58 @@ mod tests {
         pass_on_every_lineage(66);
     }
 
-    /// What is open of bug 303.
+    /// Shard 0 pays shard 1, and knows two leaders of each other one. Gives the shards whose earlier leader shard 1
+    /// then lacks, and the most lineages that a frame has had.
+    fn lacking_after_a_payment(shards: ShardId, version: Release) -> (Vec<ShardId>, usize) {
+        let (now, archive) = (Instant::now(), &mut MemoryArchive::default());
+        let mut books = [0, 1].map(|shard| Books::new(shard, shards));
+        books
+            .iter_mut()
+            .for_each(|it| it.apply(&Op::Upgrade(Stage::at(version)), 0, archive).unwrap());
+        let lineage = [(2, None), (1, Some(5))].map(|(term, end)| Stretch { term, nonce: 7, end });
+        for shard in 2..shards {
+            for op in [Op::Witness(shard, 2, 9), Op::Lineage(shard, lineage.to_vec())] {
+                books[0].apply(&op, 0, archive).unwrap();
+            }
+        }
+        let mut peers = books.each_ref().map(|it| Peers::new(now, 1, 3, it, &Default::default()));
+        for (own, peers) in (0..).zip(&mut peers) {
+            peers.get_mut(1 - own).link.handle(
+                now,
+                0,
+                LinkMessage::Hello(1, None),
+                true,
+                |_, _| {},
+            );
+        }
+        let [sources, _] = Sources::new(&books[0]).tell(&books[0], 1, &mut 0);
+        let ancestry = sources.as_ref().and_then(|it| ancestry(&books[0], it));
+        let mut items = Vec::from_iter(ancestry.into_iter().chain(sources).map(Item::from));
+        let (mut from, mut most) = (0, 0);
+        while !items.is_empty() {
+            let (to, mut ops) = (1 - usize::from(from), Vec::new());
+            for item in items {
+                let Item::Witness(item) = item else { panic!("{item:?}") };
+                most = most.max(if let WitnessItem::Ancestry(it) = &item { it.len() } else { 0 });
+                peers[to].take_witness_item((now, &books[to]), from, item, |op| ops.push(op));
+            }
+            ops.iter().for_each(|op| books[to].apply(op, 0, archive).unwrap());
+            (items, from) = (peers[to].get_mut(from).link.take_frame(0, 0).items, 1 - from);
+        }
+        ((2..shards).filter(|&it| books[1].lineage_of(it) != lineage).collect(), most)
+    }
+
+    /// Bug 303.
     #[test]
-    #[should_panic(expected = "left: Some(66)")]
     fn however_many_shards_there_are() {
-        pass_on_every_lineage(67);
+        for shards in [67, 1_024] {
+            assert_eq!(lacking_after_a_payment(shards, VERSION_20), (Vec::new(), LINEAGES_MAX));
+        }
+    }
+
+    #[test]
+    fn but_nobody_asks_a_server_that_may_be_of_version_19() {
+        assert_eq!(lacking_after_a_payment(68, VERSION_19).0, [66, 67]);
     }
 
     #[test]

@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, Books, Head, Op, ShardId, ShardMap, Term, Transfer, WalletId};
+use tollgate_ledger::{
+    Amount, Books, Head, Op, ShardId, ShardMap, Term, Transfer, VERSION_20, WalletId,
+};
 use tollgate_speculation::OtherShards;
 use tollgate_wire::{Cluster, LeaderStatus, Node, Seat, Settings};
 
@@ -16,7 +18,7 @@ use super::{
     message::{ChannelItem, ControlItem, Item, OfferItem, WitnessItem},
     offers::AllowancePool,
     pacer::Pacer,
-    sources::{Sources, ancestry},
+    sources::{LINEAGES_MAX, Sources, ancestry},
 };
 use crate::{Context, Sharing, request::peers_paid};
 
@@ -37,6 +39,8 @@ pub struct Peers {
     window: u32,
     absent_after: Duration,
     sources: Sources,
+    /// The last shard in a full `Ancestry`, until the `Sources` that follow it.
+    ancestry_end: Option<ShardId>,
     strain_turn: u16,
 }
 
@@ -92,6 +96,7 @@ impl Peers {
             window: settings.window(books.shards()),
             absent_after: absent_after(settings),
             sources: Sources::new(books),
+            ancestry_end: None,
             strain_turn: 0,
         }
     }
@@ -213,18 +218,42 @@ impl Peers {
                 self.sources.take_all(&commits).into_iter().for_each(propose)
             }
             WitnessItem::Ancestry(lineages) => {
+                self.ancestry_end = lineages.get(LINEAGES_MAX - 1).map(|it| it.0);
                 for (shard, lineage) in lineages {
                     let Some(source) = self.all.get_mut(usize::from(shard)) else { continue };
                     source.witness.take_relayed_lineage(lineage);
                 }
             }
             WitnessItem::Sources(records) => {
+                let end = self.ancestry_end.take().filter(|_| books.version() >= VERSION_20);
+                let mut lacking = Vec::new();
                 for (shard, told) in records.into_iter().filter(|&(shard, _)| shard != self.own) {
                     let Some(source) = self.all.get_mut(usize::from(shard)) else { continue };
                     if self.sources.take(shard, told.commit) {
                         propose(source.witness.op(told.commit));
                     }
                     source.witness.take_relayed_leader(books, told.leader).map(&mut propose);
+                    let is_left_out = end.is_some_and(|end| shard > end);
+                    if is_left_out && source.witness.lacks_ancestors(books, told.leader) {
+                        lacking.push(shard);
+                    }
+                }
+                if !lacking.is_empty() {
+                    let ask = WitnessItem::AskAncestry(lacking);
+                    self.get_mut(from).link.send(now, Priority::Bookkeeping, ask);
+                }
+            }
+            WitnessItem::AskAncestry(mut shards) => {
+                shards.retain(|&it| it < books.shards() && it != self.own);
+                shards.retain(|&it| books.lineage_of(it).len() > 1);
+                let records = shards.into_iter().map(|it| (it, Record::of(books, it)));
+                let sources = WitnessItem::Sources(records.collect());
+                if let Some(ancestry) = ancestry(books, &sources) {
+                    self.get_mut(from).link.send_all(
+                        now,
+                        Priority::Bookkeeping,
+                        [ancestry, sources],
+                    );
                 }
             }
         }

@@ -18,6 +18,8 @@ pub(super) struct Witness {
     heard: Record,
     /// Its latest leader on a third shard's word. The commits are in [`sources`](super::sources).
     relayed_leader: (Term, Nonce),
+    /// Whether the op that records that leader has any earlier one.
+    has_relayed_ancestors: bool,
     /// The lineage of the leader that a third shard is about to name.
     relayed_lineage: Option<Vec<Stretch>>,
 }
@@ -30,6 +32,7 @@ impl Witness {
             renew_before: None,
             heard: Record::default(),
             relayed_leader: (0, 0),
+            has_relayed_ancestors: false,
             relayed_lineage: None,
         }
     }
@@ -76,21 +79,32 @@ impl Witness {
         [Some(self.op(commit)), lineage]
     }
 
-    /// The op that records a leader which a third shard has named, if that is news.
+    /// The op that records a leader which a third shard has named, if that or its lineage is news.
     pub fn take_relayed_leader(
         &mut self,
         books: &Books,
         (term, nonce): (Term, Nonce),
     ) -> Option<Op> {
-        let relayed = self.relayed_lineage.take();
-        if term <= self.relayed_leader.0.max(books.last_leader_of(self.shard).0) {
+        let latest = Stretch { term, nonce, end: None };
+        let relayed = self.relayed_lineage.take().filter(|it| it.first() == Some(&latest));
+        let is_later = term > self.relayed_leader.0.max(books.last_leader_of(self.shard).0);
+        if !(is_later || (relayed.is_some() && self.lacks_ancestors(books, (term, nonce)))) {
             return None;
         }
-        self.relayed_leader = (term, nonce);
-        let latest = Stretch { term, nonce, end: None };
-        let relayed = relayed.filter(|it| it.first() == Some(&latest));
         let lineage = self.lineage.take_if(|it| it.first() == Some(&latest)).or(relayed);
-        Some(Op::Lineage(self.shard, lineage.unwrap_or_else(|| vec![latest])))
+        let lineage = lineage.unwrap_or_else(|| vec![latest]);
+        (self.relayed_leader, self.has_relayed_ancestors) = ((term, nonce), lineage.len() > 1);
+        Some(Op::Lineage(self.shard, lineage))
+    }
+
+    /// Whether this is the last `leader` that we record, or have proposed to on a third shard's word, and the only one.
+    pub fn lacks_ancestors(&self, books: &Books, leader: (Term, Nonce)) -> bool {
+        let recorded = books.last_leader_of(self.shard);
+        let is_last = leader
+            == if self.relayed_leader.0 > recorded.0 { self.relayed_leader } else { recorded };
+        is_last
+            && !(leader == self.relayed_leader && self.has_relayed_ancestors)
+            && !(leader == recorded && books.lineage_of(self.shard).len() > 1)
     }
 
     pub fn op(&self, (term, index): Commit) -> Op {
