@@ -573,9 +573,8 @@ fn the_only_replica_that_reaches_a_majority_is_elected_whatever_its_claim() {
     }
 }
 
-/// A known issue (bug 456).
+/// Bug 456.
 #[test]
-#[should_panic(expected = "nobody was elected")]
 fn even_if_one_of_the_others_has_restarted() {
     let mut shard = Shard::found(0, Config::new(0, 5));
     shard.cut(&[2], &[3]);

@@ -38,7 +38,10 @@
 //! Two shards may also hold the same money from two histories of a third. So witnesses tell what they record of third
 //! shards. A record that is not known to share a history with ours is *in doubt*, and a further round asks that shard for both.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use tollgate_consensus::{Consensus, Entry, Position, Role};
 use tollgate_ledger::{Batch, Books, Op, ShardId, Term};
@@ -65,6 +68,8 @@ pub(crate) struct Witnesses {
     next: Option<(Seat, Instant)>,
     /// Whether a mark or an operator has spoken for this disk.
     is_spoken_for: bool,
+    /// Without `strict`, the shards that have answered this process.
+    reached: BTreeSet<ShardId>,
     inquiry: Option<Inquiry>,
     reconciliation: Option<Inquiry>,
     /// The latest commit of our own shard that any witness has told of.
@@ -353,6 +358,12 @@ impl Witnesses {
     ) {
         self.note_commit(testimony.committed, consensus);
         self.lost.note(place.0, from.shard, testimony.vacancies);
+        if !place.0.settings.strict
+            && self.reached.insert(from.shard)
+            && self.reached.len() + 1 == place.0.shards.len()
+        {
+            consensus.handle_witnesses_reached();
+        }
         let Some(inquiry) = self.inquiry.as_mut().filter(|it| Some(it.name) == testimony.inquiry)
         else {
             return self.note_account(from, testimony, place, applied);

@@ -502,3 +502,35 @@ fn an_answer_that_cannot_count_does_not_end_the_floods() {
         ",
     );
 }
+
+/// Bug 456. Two machines of Alice's shard are dead, and seat 2 reboots, and reaches seat 3 only through seat 4.
+fn a_disk_without_a_mark_hears_a_majority_through_a_peer(reboot: &str, ending: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        set strict false
+        five seats
+        fund alice 100; fund bob 1
+        wait 200ms
+        save seat 2 of alice
+        cut 0,1,2 of alice from 3,4 of alice
+        pay alice bob 80 safe          => completed
+        stop seat 0 of alice; stop seat 1 of alice; stop seat 2 of alice
+        reconnect; cut 2 of alice from 3 of alice; cut 2 of alice from 0,1,2,3,4 of bob
+        {reboot} seat 2 of alice; wait 5000ms
+        trouble of seat 2 of alice     => no_majority
+        reconnect; cut 2 of alice from 3 of alice; wait 5000ms
+        {ending}
+        "
+    ));
+}
+
+#[test]
+fn without_strict_a_relayed_majority_is_enough_once_every_shard_has_answered() {
+    a_disk_without_a_mark_hears_a_majority_through_a_peer("start", "balances => alice 20, bob 81");
+}
+
+#[test]
+fn so_such_a_disk_is_exposed_if_it_has_gone_back() {
+    let ending = "trouble of seat 2 of alice => missing_commit\nit waits for good";
+    a_disk_without_a_mark_hears_a_majority_through_a_peer("roll back", ending);
+}

@@ -143,7 +143,12 @@ impl Consensus {
     /// Whether this replica hears a majority and has no floor, or may yet lower it, so that it is
     /// worth asking other shards what they have seen committed here.
     pub fn wants_witnesses(&self) -> bool {
-        self.recovery.rejoin.wants_witnesses(&self.config)
+        self.recovery.rejoin.wants_witnesses(self.now, &self.config)
+    }
+
+    /// Some replica of every other shard has answered this process.
+    pub fn handle_witnesses_reached(&mut self) {
+        self.recovery.rejoin.note_witnesses_reached();
     }
 
     /// Gives the witnesses a whole grace from now.

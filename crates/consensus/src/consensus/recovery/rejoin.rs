@@ -22,6 +22,7 @@
 //!    *vouched for*, by a mark outside its volume or by an operator. A disk that is wrongly trusted may
 //!    have forgotten whole terms too, so the next election skips over them (see `forgotten_terms`).
 //!    A disk that is vouched for may hear that majority through a third replica (see `detours`).
+//!    Without `strict` so may any other, once every other shard has shown that it is within reach.
 //!
 //! A disk with any evidence against it may be the twin of one that is still in use. So may one that
 //! nothing vouches for, since a clone of a whole volume leaves no evidence. Its first floor therefore
@@ -170,6 +171,8 @@ pub(crate) struct Rejoin {
     refuted: bool,
     /// The last [inquiry](Self::inquiry) that every other shard has answered.
     answered: Option<u64>,
+    /// Whether some replica of every other shard has answered this process.
+    has_reached_witnesses: bool,
     /// What our disk held as committed before we greeted anybody.
     first_commit: Option<Position>,
     pub(super) inheritance: Inheritance,
@@ -190,6 +193,7 @@ impl Rejoin {
             witnessed: Position::default(),
             refuted: false,
             answered: None,
+            has_reached_witnesses: false,
             first_commit: None,
             inheritance: Inheritance::default(),
         }
@@ -372,9 +376,17 @@ impl Rejoin {
     }
 
     /// A replica that has a floor asks on only if the end of a grace could lower that.
-    pub fn wants_witnesses(&self, config: &Config) -> bool {
+    pub fn wants_witnesses(&self, now: Instant, config: &Config) -> bool {
         let may_lower = self.seeks_floor() && (config.is_vouched_for || !config.strict);
-        (self.needs_floor() || may_lower) && self.grace.is_some()
+        let would_open_detours = || {
+            !(config.strict || self.has_reached_witnesses)
+                && self.relayed_at.into_iter().any(|at| is_recent(at, now, config))
+        };
+        (self.needs_floor() || may_lower) && (self.grace.is_some() || would_open_detours())
+    }
+
+    pub fn note_witnesses_reached(&mut self) {
+        self.has_reached_witnesses = true;
     }
 
     /// Whether the reports of all peers are not enough without the word of every other shard.
@@ -693,11 +705,14 @@ impl Rejoin {
         })
     }
 
-    /// When each peer was last heard, for the grace and for trust. Relayed reports count only for a disk
-    /// that is vouched for, and only if it needs them, since their logs may be out of every candidate's reach.
+    /// When each peer was last heard, for the grace and for trust. Relayed reports count only if they are needed,
+    /// since their logs may be out of every candidate's reach. And unless the disk is vouched for, the grace is its
+    /// only guard, and must not pass while it is cut off from a shard that could expose it.
     fn heard_at(&self, now: Instant, config: &Config) -> BySeat<Option<Instant>> {
         let direct = self.reports.each_ref().map(|it| it.as_ref().and_then(|(at, _)| *at));
-        let is_sound = config.is_vouched_for && self.doubt == Doubt::None && !self.overridden;
+        let is_guarded = !config.strict && (self.has_reached_witnesses || !config.has_witnesses);
+        let is_sound =
+            (config.is_vouched_for || is_guarded) && self.doubt == Doubt::None && !self.overridden;
         if !is_sound || self.is_sound_majority(direct, now, config) {
             return direct;
         }
