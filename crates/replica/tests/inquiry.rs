@@ -246,19 +246,27 @@ fn every_shard_is_heard_soon_although_two_replicas_of_each_reach_no_other() {
 #[test]
 fn and_every_shard_then_serves_within_10_s() {
     let has_paths = |node: Node| (node.shard + u16::from(node.seat)) % 5 <= 2;
-    let do_all_serve =
-        |roles: &[Role]| roles.iter().filter(|&&it| it == Role::Leader).count() == 64;
     let time = time_until(do_all_serve, |from, to| has_paths(from) && has_paths(to));
     assert!(time < Duration::from_secs(10), "{time:?}");
 }
 
-/// A known issue (bug 136). The only path between two shards is found by trying one after another.
+/// Bug 136. Each shard has to find the only path to each other one.
 #[test]
-#[should_panic(expected = "the search took")]
 fn every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others() {
     let has_paths = |node: Node| (node.shard + u16::from(node.seat)).is_multiple_of(5);
     let time = time_of_a_first_start(|from, to| has_paths(from) && has_paths(to));
     assert!(time < Duration::from_secs(10), "the search took {time:?}");
+}
+
+#[test]
+fn and_every_shard_serves_within_10_s_then_too() {
+    let has_paths = |node: Node| (node.shard + u16::from(node.seat)).is_multiple_of(5);
+    let time = time_until(do_all_serve, |from, to| has_paths(from) && has_paths(to));
+    assert!(time < Duration::from_secs(10), "{time:?}");
+}
+
+fn do_all_serve(roles: &[Role]) -> bool {
+    roles.iter().filter(|&&it| it == Role::Leader).count() == 64
 }
 
 /// Founds a large cluster whose replicas are loaded one after another over `loading`. Messages for one

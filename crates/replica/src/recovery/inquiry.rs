@@ -482,6 +482,13 @@ impl Inquiry {
         self.owes_progress |= is_share_done;
     }
 
+    /// Its next repeat asks that replica too, which takes no new connection.
+    pub(super) fn note_searcher(&mut self, asker: Node) {
+        if self.unheard.contains(&asker.shard) {
+            self.found.insert(asker.shard, asker);
+        }
+    }
+
     pub(super) fn conclude(&self, consensus: &mut Consensus) {
         if self.unheard.is_empty() {
             consensus.handle_every_shard_heard(self.name);

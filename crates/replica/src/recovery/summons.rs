@@ -74,6 +74,9 @@ impl Recovery {
         if let Some(inquiry) = inquiry.filter(|it| it.received.is_some() && from == asker) {
             self.witnesses.note_elected(asker, inquiry.name);
         }
+        if from == asker && inquiry.is_some_and(|it| it.is_repeat) {
+            self.witnesses.note_searcher(asker);
+        }
         if let Some(testimony) = self.testify(own, asker, inquiry, via) {
             match is_from_peer {
                 true => own.out.peers.push((from, Body::Testimony(testimony).into())),

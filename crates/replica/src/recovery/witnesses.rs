@@ -272,6 +272,12 @@ impl Witnesses {
         }
     }
 
+    /// A repeated question has come straight from `asker`, so that path probably works.
+    pub fn note_searcher(&mut self, asker: Node) {
+        let inquiries = self.inquiry.iter_mut().chain(&mut self.reconciliation);
+        inquiries.for_each(|it| it.note_searcher(asker));
+    }
+
     /// `asker` has asked about a reconciliation of its own, so its shard can now answer ours.
     /// It is not asked while our first question may still be on its way.
     pub fn note_elected(&mut self, asker: Node, name: u64) {
