@@ -37,16 +37,20 @@ enum Cargo {
 }
 
 /// Names a question, or with a seat, that one's answer.
-type Name = (Node, ShardId, u64, Option<Seat>);
+pub(super) type Name = (Node, ShardId, u64, Option<Seat>);
 
-#[derive(Default)]
-pub(super) struct Seen(VecDeque<Name>);
+/// The names of the last floods that a replica has passed on.
+pub(super) struct Seen<T>(VecDeque<T>);
 
-impl Seen {
+impl<T> Default for Seen<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T: PartialEq> Seen<T> {
     /// Says whether it is new.
-    fn insert(&mut self, flood: &Flood) -> bool {
-        let seat = if let Cargo::Answer(answer) = &flood.cargo { Some(answer.seat) } else { None };
-        let name = (flood.asker, flood.witnesses, flood.number, seat);
+    pub(super) fn insert(&mut self, name: T) -> bool {
         let is_new = !self.0.contains(&name);
         if is_new {
             self.0.truncate(SEEN_MAX - 1);
@@ -60,6 +64,11 @@ impl Flood {
     pub(super) fn new(asker: Node, witnesses: ShardId, repeat: u64, question: Question) -> Self {
         let number = question.name.wrapping_add(repeat);
         Self { asker, witnesses, number, passed: Vec::new(), cargo: Cargo::Question(question) }
+    }
+
+    fn name(&self) -> Name {
+        let seat = if let Cargo::Answer(answer) = &self.cargo { Some(answer.seat) } else { None };
+        (self.asker, self.witnesses, self.number, seat)
     }
 }
 
@@ -82,7 +91,7 @@ impl Recovery {
             && shards.contains(&from.shard)
             && shards.contains(&node.shard)
             && shards.iter().all(|&it| it < own.cluster().shard_count());
-        if !is_between_them || !self.floods.insert(&flood) {
+        if !is_between_them || !self.floods.insert(flood.name()) {
             return;
         }
         flood.passed.push(node);

@@ -51,7 +51,7 @@ const SETTLING: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Recovery {
     witnesses: Witnesses,
-    floods: floods::Seen,
+    floods: floods::Seen<floods::Name>,
     tail: Tail,
     put_back: Option<put_back::PutBack>,
     /// Whether it has heard that it was declared lost, and has handed out the end of its log.

@@ -17,7 +17,7 @@ use tollgate_consensus::Message;
 use tollgate_ledger::{Archive, ShardId, VERSION_20};
 use tollgate_wire::{Cluster, Node, Seat};
 
-use super::inquiry::replicas;
+use super::{floods::Seen, inquiry::replicas};
 use crate::{local::Local, message::Body, versioning::stage_of};
 
 /// The pause between two searches. It is longer in a large cluster, whose start can starve a host.
@@ -46,8 +46,8 @@ pub(crate) struct Search {
     target: Seat,
     /// The other shard whose replicas pass it on.
     helper: ShardId,
-    /// The process of its author, and how many searches that has begun.
-    name: (u64, u64),
+    /// It differs for each search of each process.
+    name: u64,
     step: u8,
     /// The route of the search that it answers. It is empty in the first step.
     found: Vec<Node>,
@@ -57,8 +57,7 @@ pub(crate) struct Search {
 pub(crate) struct Tunnels {
     /// By the peer's seat.
     routes: BTreeMap<Seat, Route>,
-    /// By author, target and step: the name of the last search that it has passed on.
-    seen: BTreeMap<(Node, Seat, u8), (u64, u64)>,
+    seen: Seen<u64>,
     begun: u64,
     /// When it last searched, and in how many turns it has.
     searched_at: Option<Instant>,
@@ -134,7 +133,7 @@ impl Tunnels {
         found: Vec<Node>,
     ) {
         self.begun += 1;
-        let name = (own.consensus.incarnations()[usize::from(own.node.seat)], self.begun);
+        let name = own.consensus.incarnations()[usize::from(own.node.seat)] ^ self.begun;
         flood(own, Search { passed: vec![own.node], target, helper, name, step, found });
     }
 
@@ -146,11 +145,9 @@ impl Tunnels {
             && *target < cluster.seat_count()
             && *helper < cluster.shard_count()
             && *step < STEPS;
-        let key = (author, *target, *step);
-        if !is_valid || self.seen.get(&key).is_some_and(|it| it.0 == name.0 && it.1 >= name.1) {
+        if !is_valid || !self.seen.insert(*name) {
             return;
         }
-        self.seen.insert(key, *name);
         if own.node != (Node { seat: *target, ..author }) {
             return flood(own, search);
         }
