@@ -1,6 +1,7 @@
 //! What it takes for every shard to hear every other at a start, counted in connections.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
@@ -263,6 +264,21 @@ fn and_every_shard_serves_within_10_s_then_too() {
     let has_paths = |node: Node| (node.shard + u16::from(node.seat)).is_multiple_of(5);
     let time = time_until(do_all_serve, |from, to| has_paths(from) && has_paths(to));
     assert!(time < Duration::from_secs(10), "{time:?}");
+}
+
+/// What is open of bug 136. Answers come back by another path only after a wait that grows with the cluster.
+#[test]
+#[should_panic(expected = "the search took")]
+fn every_shard_is_heard_within_10_s_although_the_paths_between_two_are_all_one_way() {
+    let passes = |from: Node, to: Node| match (from.shard, to.shard) {
+        (0, 1) => from.seat == 2,
+        (1, 0) => to.seat != 2,
+        _ => true,
+    };
+    let steps = Cell::new(0);
+    let is_late = || steps.replace(steps.get() + 1) == 1_000;
+    let time = time_until(|roles| is_late() || !roles.contains(&Role::Rejoining), passes);
+    assert!(time < Duration::from_secs(10), "the search took over {time:?}");
 }
 
 fn do_all_serve(roles: &[Role]) -> bool {
