@@ -448,7 +448,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [252](bugs/bug-252-comparison-held-up-commits.md) | A replica that compared its events with a donor's held up its shard's commits |
 | [253](bugs/bug-253-copied-disk-stayed-doubted.md) | A copied disk that had caught up stayed doubted |
 | [254](bugs/bug-254-doubted-log-only-witness.md) | A doubted disk that was copying the history held up another shard |
-| [255](bugs/bug-255-logs-that-cannot-be-compared.md) | A shard whose logs cannot be compared holds up a reconciliation (open) |
+| [255](bugs/bug-255-logs-that-cannot-be-compared.md) | A shard whose logs cannot be compared holds up a reconciliation |
 | [256](bugs/bug-256-old-backups-did-not-verify.md) | A sound backup of format 6 failed its check |
 | [257](bugs/bug-257-cursor-after-forgotten-events.md) | A cursor from just after forgotten events named no term |
 | [258](bugs/bug-258-lost-cursors-that-pass.md) | Two kinds of cursor from a lost history passed for sound |
@@ -495,7 +495,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [300](bugs/bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
 | [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation |
 | [302](bugs/bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
-| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
+| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third |
 | [304](bugs/bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
 | [305](bugs/bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
 | [306](bugs/bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
@@ -623,7 +623,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [428](bugs/bug-428-dead-shard-stalled-a-shared-client.md) | Calls for a dead shard stalled a client's other calls |
 | [429](bugs/bug-429-log-filter-let-callers-in.md) | Any `TOLLGATE_LOG` let callers fill a gateway's log |
 | [430](bugs/bug-430-faults-without-the-root-token.md) | Any local program could inject faults into `dev --secure` |
-| [431](bugs/bug-431-record-older-than-the-listed-terms.md) | A shard that has missed about 4,000 elections of another stops with `books_disagree` (open) |
+| [431](bugs/bug-431-record-older-than-the-listed-terms.md) | A shard that has missed about 4,000 elections of another stops with `books_disagree` |
 | [432](bugs/bug-432-slow-machine-hid-its-strain.md) | A slow machine hid its own strain |
 | [433](bugs/bug-433-restore-refunds-completed-escrow.md) | A restore refunds a payment that had completed |
 | [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause |
@@ -828,6 +828,9 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [648](bugs/bug-648-no-effect-with-a-hold.md) | A payroll that had left a hold claimed to have had no effect |
 | [649](bugs/bug-649-currency-of-two-words.md) | `1,200 US dollars` was paid as 1 |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
+| [660](bugs/bug-660-no-route-within-a-shard.md) | Two replicas with no route within their shard stopped every shard after a power cut |
+| [661](bugs/bug-661-receipt-in-an-asset-was-not-found.md) | An unapplied payment in an asset held up a rebooted shard |
+| [662](bugs/bug-662-skip-undid-a-reconciliation.md) | A replica that skipped made its shard reconcile again |
 | [670](bugs/bug-670-dev-lost-its-ports.md) | `dev` hung where its ports were ephemeral ones |
 | [671](bugs/bug-671-trial-in-doubt-was-resent-for-ever.md) | A failover or a doubling left a funded row unpaid |
 | [672](bugs/bug-672-called-off-doubling-reordered-rows.md) | A doubling that was called off reordered a payer's payments |

@@ -79,7 +79,8 @@ The argument assumes four things.
 ## Meeting through a third replica
 
 From version 18, two replicas of a shard without a leader exchange their reports through a third if the direct path is silent. The report is the same, and leaves after the same syncs, so it counts for meetings, claims and floors as any other.
-It does not show that its author is within reach, so nobody tries to copy that log directly. It counts for the grace only of [a disk that is vouched for](bugs/bug-456-hub-never-stands.md#a-survivor-that-has-restarted).
+It does not show that its author is within reach, so nobody tries to copy that log directly. It counts for the grace only of [a disk that is vouched for](bugs/bug-456-hub-never-stands.md#a-survivor-that-has-restarted), or without `strict`, once [every other shard has answered](bugs/bug-456-hub-never-stands.md#a-disk-without-a-mark).
+From version 20 they may also meet [by a longer route](bugs/bug-660-no-route-within-a-shard.md), even through another shard's replicas. The rules are the same, and a log is copied by that route too.
 
 No connection is closed at such a meeting, so assumption 2 needs other grounds. The process is known by *hearsay* until a message of its own arrives directly.
 
@@ -121,7 +122,7 @@ A replica is reconciled if a mark or `vouch` speaks for its disk and no evidence
 
 An unreconciled replica gets no mark, so a restart does not help it. It becomes reconciled when it has a commit of a leader that may serve.
 After a reconciliation that must be a further entry, which the leader appends when the books fit, so that each disk records that the term has a commit.
-A replica may hold that entry and lose the leader before it hears of the commit. Then a commit of a later leader counts too, if the leaders in between have done no more than begin their terms.
+A replica may hold that entry and lose the leader before it hears of the commit. Then a commit of a later leader counts too, if the leaders in between have done no more than begin their terms. That holds [although its log has since passed the entry](bugs/bug-662-skip-undid-a-reconciliation.md), if there were none in between.
 
 Two more rules keep a leader from another history from serving unasked:
 
@@ -150,7 +151,7 @@ A disk that returns to W later cannot add to that log while a majority remembers
 
 A log cannot be compared while its replica has commits left to apply or to fetch. S passes over such a replica if its disk is doubted, or if a log that has been compared ends with the same leader and no earlier, and so holds all of it.
 If a peer's lineage shows that the peer's log holds all of its own, such a replica names an entry of that log as its end.
-Otherwise S waits for W's leader, which is [an open bug](bugs/bug-255-logs-that-cannot-be-compared.md). Only applying shows a refund, so a replica that cannot find the receipt which S names applies the end of its log to a copy of its books.
+Otherwise, from version 20, it [accounts for the end of its log](bugs/bug-255-logs-that-cannot-be-compared.md#a-fix-for-the-replaced-entry), and a log that has been compared must hold the rest. Only applying shows which receipts a log writes, so a replica that cannot find the receipt which S names applies the end of its log to a copy of its books.
 
 **Logs that have only gone back need not hold what S rests on.** If each of them ends before the commit of W that S's books record, W elects nobody, and S would wait in vain.
 But S must be sure that W has not served on those logs since they went back. So its books keep the term, nonce and last index of W's last eight leaders, and it checks two things:
@@ -159,7 +160,7 @@ But S must be sure that W has not served on those logs since they went back. So 
 - A majority of the logs are sound, and end within what their leader was known to have written. That exposes a replaced leader which has outlived the rollback and led on.
 
 If either check fails, S waits for W's leader. So it also waits for logs that have gone back past those eight leaders, which is [an open bug](bugs/bug-278-rollback-past-the-lineage.md).
-From version 18 a third shard [passes those leaders on](bugs/bug-303-lineage-through-a-third-shard.md) with the commit, for up to 64 shards in a frame. S then concludes what it would have if W had told it. Otherwise it keeps just one leader.
+From version 18 a third shard [passes those leaders on](bugs/bug-303-lineage-through-a-third-shard.md) with the commit, for up to 64 shards in a frame, and from version 20 S asks for the rest. S then concludes what it would have if W had told it. Otherwise it keeps just one leader.
 
 ### Why it asks twice
 
@@ -178,7 +179,7 @@ Payments cause at most [one further round](#records-of-a-third-shard). Any other
 
 Books list their last 4,096 terms, so they cannot tell whether they have a commit from before those. Such a record counts as lost, unless it is from before a restore.
 So a shard renews its record of another once that is 64 terms old, however quiet their channel.
-From version 18, books also [keep](bugs/bug-431-record-older-than-the-listed-terms.md) the leader and end of 256 terms from the one that each other shard has said it records, and judge those as they do the listed ones.
+From version 18, books also [keep](bugs/bug-431-record-older-than-the-listed-terms.md) the leader and end of 256 terms from the one that each other shard has said it records, and judge those as they do the listed ones. From version 20 they keep all since that one, up to 262,144.
 If a record is among neither, a reboot of either ends in a wait, although nothing may be lost. Use `vouch` if you know that no volume has gone back.
 While the shard whose term was forgotten waits so, a third that has rebooted may wait for it.
 

@@ -64,7 +64,8 @@ Each has a test in `crates/cli/tests/cluster/security`.
 
 When two leaders cannot reach each other, replicas of their two shards [relay](routing.md) what they say about
 receipts, over TLS like everything else. A relay could lie about what the other shard said, but a replica could always
-forge its own shard's receipts or log. No third shard is accepted as a relay, and votes and log entries are never relayed.
+forge its own shard's receipts or log. No third shard is accepted as such a relay, and votes are never relayed.
+Only while a shard has no leader may [any replica pass on](bugs/bug-660-no-route-within-a-shard.md) its reports and copies of its log, which a liar could forge.
 The hub of the [roll call](../docs/architecture.md#one-decline) does speak for other shards, and an echo only for the seats of its own machine. If either lied, it could have a funded payment rejected, but it could move no money.
 
 The cluster file is taken only from replicas, from a valid `admin` token, and from the operator's own copy. A command that is given a gateway's URL asks it

@@ -238,11 +238,11 @@ These seeds outside CI's range also failed, in shorter runs:
 | seeds | what went wrong | outcome |
 |---|---|---|
 | 1400000216, one of the two that failed among 20,000 from 1400000000 at `b3614fc5` | After two of five seats were lost for good, a new hold got `funds_pending` for the whole 10 s | It waited for a sure time, as [the manual says](../docs/retention.md#clocks). The seed's clocks drift by up to a fifth, and those of the three survivors were 2 to 6 s apart. The oracle does not excuse that here, and is unchanged |
-| 1400005977, the other | Shard 1 had no leader and awaited three other shards, while its longest log was down and nearly every replica had lasting cuts from other shards | Not traced further. It resembles [the known waits behind broken paths](../docs/known-issues.md#a-network-path-is-broken). Nothing was lost |
+| 1400005977, the other | Shard 1 had no leader and awaited three other shards, while its longest log was down and nearly every replica had lasting cuts from other shards | Fixed: [bug 662](bugs/bug-662-skip-undid-a-reconciliation.md). It did have a leader, which was reconciling again. Nothing was lost |
 | 1300010399 and 1300017126, two of the three that failed among 20,000 from 1300000000 at `2a2afc24` | The oracle says that a later payment took a waiting one's money. In both, the payment that took it was sent first, was refused as `FundsReserved` or `WindowFull`, and was resent within 35 ms | The oracle was wrong. The manual lets a payment keep its place after each of these refusals, and the oracle knew that only for `FundsPending`. With that mended, both seeds keep their course past that moment, and pass |
 | 1300006960, the third | After a power cut that lost one of three machines, with two of shard 0's five seats, that shard had no leader for 10 s | The simulated operator was wrong. It declared the loss once, 67 ms after a survivor had started, and was told that it was too soon. `tollgate lost` then asks again, and so does the simulator now, within the same 10 s. The seed keeps its course until the second asking, and passes |
 | 1200002632, the only one of 4,000 from 1200000000 at `8933699f` | With a retention, a leader answered one payment with `Undecided` for 13 s, although it served. Its key was half a second old | Fixed, as bug 503. The retention had just been lowered to 177 ms. Graces left their queue in order, so an empty one of 60 s kept the later, shorter ones, and the horizon could not follow the floor. It needs a retention under 69 s. No answer was wrong |
-| 69 with `--cancels --groups --bounds --assets --statements`, at `f21bd8ff` | Shard 3 had a leader, but awaited shard 1 for over 10 s, under lasting cuts between shards. Shard 1 had no leader and a doubted disk, and its answers did arrive | Not traced further. It resembles [the known wait for another shard](../docs/known-issues.md#another-shard-is-away). Nothing was lost, and it ended with the faults |
+| 69 with `--cancels --groups --bounds --assets --statements`, at `f21bd8ff` | Shard 3 had a leader, but awaited shard 1 for over 10 s, under lasting cuts between shards. Shard 1 had no leader and a doubted disk, and its answers did arrive | Fixed: [bug 661](bugs/bug-661-receipt-in-an-asset-was-not-found.md). Nothing was lost, and it ended with the faults |
 | 950012728 of the simulator, just after `a6b88ae` | Under heavy faults leaders refused moves, since in their short terms they never heard from both other shards. The simulated operator tried again every few milliseconds, each time with a new machine, until the oracle blamed the refusal of machine 2,049 | The simulator was wrong. Its operator now reuses such a machine, and no rule of the oracle has changed. A [second reading](review.md#seed-950012728) agrees |
 | 951002049 of the simulator, from `a5f17c6` to `69aaebc` | Three shards each needed a full log-only replica on one server, and their donor's disk was slow | Open: [bug 42](bugs/bug-42-majority-waits-for-a-copy.md), under a plan that lets a replica evict nothing and a server copy one snapshot at a time |
 | 8210 and 8396 of the simulator, at `3c17482` | A leader whose archive was stuck never handed over | Fixed: [bug 91](bugs/bug-91-handover-behind-a-slow-commit.md) |

@@ -93,3 +93,20 @@ Only the route differs. The cost is at most one more question from each replica 
 | one | 28.4 | 16.0 | 9.3 |
 
 Asking back was again not kept, since `and_for_one_pause_if_the_loading_takes_long` fails with both. The new test is `and_every_shard_then_serves_within_10_s`.
+
+## Asking back at the next repeat
+
+**Fix.** A replica that gets a repeated question straight from a shard that it has not heard remembers that path, as if it had found it itself. It asks there at its next repeat, and not at once. Only the route differs, and no message has changed.
+
+| with 64 shards, in simulated time | before | after |
+|---|---|---|
+| all have joined, if one replica of each has paths | 14.5 s | 7.9 s |
+| all serve then | 16.0 s | 9.4 s |
+| all serve, if three of each have paths | 7.3 s | 6.6 s |
+| connections of 32 shards whose messages take 1 s, and 3 s | 1,126 and 2,572 | the same |
+| the start of 100 shards, after 2.5 s of loading | 1.6 s | 1.9 s |
+
+**Tests.** `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` passes, and `and_every_shard_serves_within_10_s_then_too` is new.
+
+**What remains.** The search is as slow as before if all paths between two shards are one-way, or if only one of two shards has rebooted, so that no question comes from the other.
+Earlier floods would end the first, but to the asker that looks like a shard which is late, and they brought back bug 104. `every_shard_is_heard_within_10_s_although_the_paths_between_two_are_all_one_way` is expected to fail.

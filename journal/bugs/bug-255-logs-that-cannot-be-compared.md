@@ -1,6 +1,6 @@
-# Bug 255: a shard whose logs cannot be compared holds up a reconciliation (open)
+# Bug 255: a shard whose logs cannot be compared holds up a reconciliation
 
-**This is open** for a log-only replica whose last entry its peers have replaced. It is fixed for [other log-only replicas](#a-fix-for-a-log-that-another-one-holds), and for [refunds](#a-fix-for-refunds). It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
+**This is [fixed](#a-fix-for-the-replaced-entry)** from version 20 for a log-only replica whose last entry its peers have replaced. It was fixed earlier for [other log-only replicas](#a-fix-for-a-log-that-another-one-holds), and for [refunds](#a-fix-for-refunds). It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
 **How it shows.** After a power cut, a shard that cannot reach some other one elects nobody. If one of its sound replicas is log-only, or a refund lies only in the unapplied end of its logs, a third shard cannot compare its books with them.
 That one then waits in `awaits_shards` too, until the path is mended or an operator vouches. The simulator does not excuse this wait, so a new seed may run into it.
@@ -73,5 +73,20 @@ In both, a replica named a peer's entry in place of its own uncommitted tail, if
 | a commit of a later term | The expected failure still failed |
 | a log that ends in a later term | It passed, as did all 457 stories, 100 seeds with `--rollbacks` and 500 with `--forks` |
 
-The second is in [a patch](../patches/disowned-tail.patch), and was not kept. Such a tail cannot win an election among those disks. But if they have gone back, it may be the only trace of a credit that was paid out, and the asker would go on without comparing it.
+The second was not kept. Such a tail cannot win an election among those disks. But if they have gone back, it may be the only trace of a credit that was paid out, and the asker would go on without comparing it.
 No wrong answer was seen. The forks had the same digest with and without the change, though, so they never reached it. And the end of a like wait had [created money](bug-303-lineage-through-a-third-shard.md) twice.
+
+## A fix for the replaced entry
+
+Those attempts hid the end of the log from the asker. But a log-only replica has that end in memory, and needs no history to read it.
+
+**Fix.** From version 20 it gives a *partial* account, of its books and of every entry after some commit. With that it names entries of its peers' last leaders, which by their lineages only a log with that commit can hold.
+The asker accepts it if it rests on nothing that the asker lacks, and a log with a whole account holds one of those entries. The same goes for its records of third shards.
+
+**Why it is safe.** Each entry of that log is compared, either in the partial account or in the whole one. An account has the last receipt, report and record in its entries, and each of those covers all earlier ones.
+A partial account never shows that a receipt was written, never ends a doubt, and never stands for another log. The replica still names the true end of its log, so the check for logs that have only gone back is unchanged.
+
+**Cost.** A third form of an answer's account. The other two keep their bytes. A replica whose books are from before version 20 gives none, unless the cluster was founded at 20.
+
+**Tests.** `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` passes. New are `nor_does_one_whose_dead_entry_is_a_credit`, `but_the_end_of_a_log_can_be_compared_without_its_history` and `a_partial_account_counts_only_if_it_fits_and_a_whole_one_has_the_rest`.
+`so_is_one_whose_logs_cannot_be_compared_unapplied` demands the wait, and now runs at version 19.

@@ -19,3 +19,11 @@ So the witness must keep some bits for each leader that it is to recognise, and 
 
 **A list of 256 leaders was built, and not kept.** The story then passed with 8 and with 255 elections, and failed with 256. The stories of returning credits and of two histories that were run with it passed.
 So it only moves the limit, while each link opens with, and each witness logs, up to 32 times the bytes. And the like gain for [bug 303](bug-303-lineage-through-a-third-shard.md) had just uncovered [bug 438](bug-438-leaderless-payee-hid-a-second-history.md), which created money.
+
+## Why no bounded record is enough
+
+Let Alice's shard have had n leaders, and let its logs now end with leader L, in a term below all that Bob's books name. L may be one of the n, and then his shard should serve.
+Or her disks went back earlier, the clocks too, and L was elected on them and has spent his money again. Then it must not. The two differ only in L's random nonce, so his books must be able to tell each of n nonces from a random one.
+That takes some bits for each, whatever the encoding. So any bounded record has such a limit, and only one that grows with every election of every shard has none.
+
+That would be a fix, so the bug stays open. It was not built, since every replica would pay for it, to shorten a wait that takes the rollback of a whole shard, which stays down itself.

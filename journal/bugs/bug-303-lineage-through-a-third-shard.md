@@ -1,6 +1,6 @@
-# Bug 303: a shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open)
+# Bug 303: a shard that goes back past one election holds up a rebooted shard that knows its leader only through a third
 
-**This is open** for more than 66 shards, and [otherwise fixed](#the-fix) from version 18.
+**This is [fixed](#the-fix)** from version 18, and [for more than 66 shards](#the-fix-for-larger-clusters) from version 20.
 
 **How it showed.** In the second reading of [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md), and then in a story. Alice's shard holds an election, pays Bob, and holds another. Bob pays Carol.
 Every volume of Alice's shard goes back past the first election, and Carol's shard reboots. It waits until her true volumes return. No path is broken, nothing is lost, and no answer is wrong.
@@ -40,7 +40,7 @@ Bug 438 is now fixed, so the second attempt is back unchanged, at the same cost.
 
 ## An attempt for larger clusters
 
-[A patch](../patches/every-lineage.patch) lifts the limit of 64, and the expected failure then passes. Its probe encodes what a link's first receipts bring along, with eight leaders in each lineage. The last column is by arithmetic.
+A patch lifted the limit of 64, and the expected failure then passed. Its probe encoded what a link's first receipts bring along, with eight leaders in each lineage. The last column is by arithmetic.
 
 | shards | records | lineages | both, on all the links of one new leader |
 |--:|--:|--:|--:|
@@ -50,3 +50,18 @@ Bug 438 is now fixed, so the second attempt is back unchanged, at the same cost.
 | 1,024 | 21.3 kB | 121.5 kB | 146 MB, against 30 MB with the limit |
 
 It was not kept. A server drops a replica's messages once 8 MiB are unsent, so any election in a large cluster would risk that, to shorten a wait that takes a rollback of a whole shard. It was not run on real processes.
+
+## The fix for larger clusters
+
+The patch sent every lineage on every link, though a receiver needs each only once, and usually has it from that shard itself.
+
+**Fix.** The limit stays. From version 20, a receiver that gets 64 lineages asks for those of the remaining shards of which it knows only the one leader. The answer is the same two items again, for those shards, so it brings 64 in each round trip.
+A lineage that arrives later than its leader is now logged too.
+
+**Why it is safe.** The receiver ends with the books that it would have had if the first frame had held them all, or with a later commit that the sender's books record. The books' rules are unchanged: a lineage completes only the very leader that it begins with.
+
+**Cost.** One link item, which is never sent among 66 shards or fewer. No frame is larger than before.
+
+**What is left.** If the link breaks within those round trips, the lineages come only with the next link's first receipts. A rollback before then can still cause the wait.
+
+**Tests.** `however_many_shards_there_are` now has two leaders exchange frames, among 67 and 1,024 shards. `but_nobody_asks_a_server_that_may_be_of_version_19` shows the old gap. Stories have four shards, so none reaches this, and it was not run on real processes.

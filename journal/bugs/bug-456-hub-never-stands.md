@@ -34,5 +34,16 @@ Such a disk never needed an answer from another shard, so a grace in which it re
 
 **Tests.** `a_restarted_replica_with_a_mark_votes_although_it_hears_a_majority_only_through_a_peer` fails without the fix. In it, each survivor in turn is the only one with a commit. `but_not_without_one_since_its_disk_may_have_gone_back` demands the wait.
 
-**What remains.** With `strict = false`, a disk without a mark still needs a direct majority. The grace is its only guard, and should not pass while it is cut off from the shards that could expose it.
-`even_if_one_of_the_others_has_restarted` has that setting, and is expected to fail. Under `strict` such a disk waits for the dead machines on any network.
+**What remained.** With `strict = false`, a disk without a mark still needed a direct majority. The grace is its only guard, and should not pass while it is cut off from the shards that could expose it.
+`even_if_one_of_the_others_has_restarted` has that setting, and was expected to fail. Under `strict` such a disk waits for the dead machines on any network.
+
+## A disk without a mark
+
+**Fix.** With `strict = false`, relayed reports count for such a disk too, once some replica of every other shard has answered this process. It begins to ask them as soon as a report is relayed, and its grace begins only after the last answer.
+
+**Why it is safe.** The peers' evidence is the same by either route. Other shards were the reason to wait, and each has now had its say, and is asked for a whole grace more. That is more than a direct majority needs, with which a grace passes although no other shard answers.
+No message has changed, so it works at version 19.
+
+**What is left.** Such a replica still waits if another shard cannot be reached either, since that one may know of a commit which its disk has lost.
+
+**Tests.** `even_if_one_of_the_others_has_restarted` passes. `without_strict_a_relayed_majority_is_enough_once_every_shard_has_answered` and `so_such_a_disk_is_exposed_if_it_has_gone_back` are new, and both demand the wait until then.

@@ -11,8 +11,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_most_others_are_away` |
-| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` |
-| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` |
+| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_the_paths_between_two_are_all_one_way` |
 | [A server starts on a slow disk](../../docs/operations.md#what-a-machine-needs) | a requirement, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
 | [Leaders fail one after another on slow disks](../../docs/known-issues.md#leaders-fail-one-after-another-on-slow-disks) | open, [bug 95](bug-95-failed-leaders-on-slow-disks.md) | `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` |
 | [A shard needs a replica that is still copying its history](../../docs/known-issues.md#a-shard-needs-a-replica-that-is-still-copying-its-history) | open, [bug 42](bug-42-majority-waits-for-a-copy.md) | `and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`, `a_successor_commits_within_10_s_however_much_has_been_evicted` |
@@ -21,8 +20,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A removed machine can still be believed](../../docs/known-issues.md#a-removed-machine-can-still-be-believed) | open, [bug 31](bug-31-cluster-file-believed-and-unbounded.md) | `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard`, `a_deceived_machine_that_is_admitted_with_its_folder_passes_no_lie_on` |
 | [Two shards cannot find each other](../../docs/known-issues.md#two-shards-cannot-find-each-other) | no fix, [bug 43](bug-43-shards-lose-each-other.md) | `two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead` |
 | [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 278](bug-278-rollback-past-the-lineage.md) | `a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness` |
-| [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 303](bug-303-lineage-through-a-third-shard.md) | `however_many_shards_there_are` |
-| [A shard has missed thousands of elections](../../docs/known-issues.md#a-shard-has-missed-thousands-of-elections) | open, [bug 431](bug-431-record-older-than-the-listed-terms.md) | `or_if_it_was_paid_through_a_third_shard_meanwhile` |
 | [Committed payments are missing](../../docs/known-issues.md#committed-payments-are-missing) | no fix | `the_trap_succeeds_against_a_perfect_rollback_that_nobody_present_can_see` |
 | [Two shards have stopped exchanging money](../../docs/known-issues.md#two-shards-have-stopped-exchanging-money) | no fix | `a_channel_that_has_halted_can_be_repaired` |
 | [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals`, `nor_do_the_stale_marks_of_a_majority` |
@@ -35,7 +32,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix | `a_hold_is_granted_although_the_clocks_of_a_bare_majority_differ` |
 | [Only the leader checks that a capture came in time](../../docs/operations.md#what-a-machine-needs) | a requirement, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#a-healthy-shard-refuses-a-move) | no fix, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_most_others_are_away` |
-| [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
 | [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_even_if_they_have_all_voted_for_the_doubling` |
 | [A promise outlasts the machine that asked for it](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 473](bug-473-two-vacancies.md) | `even_if_that_seat_has_kept_its_mark` |
 | [No alert at the memory budget](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 565](bug-565-no-alert-at-the-memory-budget.md) | `test_the_status_or_the_alert_tells_that_the_memory_budget_refuses_wallets` |
