@@ -7,7 +7,7 @@
 **Cause.** The answers of a shard without a leader count only once every two of its replicas have met, and a report passed through at most one peer.
 
 **Fix.** From version 20, a replica that needs a floor and has missed a peer for about 2 s floods a search among the replicas of its own shard and of one other (`replica/src/recovery/tunnels.rs`). Two more floods tell each end a route that works in its direction.
-That *tunnel* carries reports, and copies of a log, because the longest may lie at its far end. It carries no vote, append or snapshot. The searches go round at most eight other shards.
+That *tunnel* carries reports, and copies of a log, because the longest may lie at its far end. It also carries the questions and answers of inquiries, whose argument rests on no route. It carries no vote, append or snapshot. The searches go round at most eight other shards.
 
 **Why it is safe.** No rule for claims, floors or answers has changed. A report means the same by any route, and leaves after the same syncs.
 
@@ -24,6 +24,7 @@ A replica of another shard now handles a shard's reports and entries, and could 
 As in bug 184, the wait had also saved a commit by chance, if all of the payer's disks had gone back while the only disk with the credit was set aside. That commit is now lost as it is on a sound network.
 
 **What failed.** At first a replica remembered only the latest search of each author. Two names then made each other look new, and a flood took every path. The fuzzer's limit on memory found that.
+The first tunnels carried no inquiries. On real processes, two shards that shared the cut machine then waited for each other, since no replica of one reached all of the other's.
 
 **What is left.** A replica that reaches nobody, or only shards that are not among the eight, is waited for like [a machine that has not come back](../no-fix.md#disks). So is one whose only route passes two other shards.
 If the longest log lies behind a tunnel, and the others need a snapshot to follow it, that one shard waits.

@@ -3,9 +3,10 @@
 //! After a power cut every two of them must meet, or their shard's answers do not count and all shards wait.
 //! So a replica that has long missed a peer floods a *search* among the replicas of its own shard and of one other.
 //! The peer floods one back, which names the route that the first has taken, and a third names the way back.
-//! Each then sends along its route what [consensus allows](tollgate_consensus::Output::detoured).
+//! Each then sends along its route what [consensus allows](tollgate_consensus::Output::detoured), and the
+//! messages of inquiries, since shards that share their machines have the same paths broken.
 //!
-//! Only the route differs: those messages name the processes at both ends, and consensus judges them.
+//! Only the route differs: consensus names the processes at both ends, and an answer names its question.
 
 use std::{
     collections::BTreeMap,
@@ -17,8 +18,12 @@ use tollgate_consensus::Message;
 use tollgate_ledger::{Archive, ShardId, VERSION_20};
 use tollgate_wire::{Cluster, Node, Seat};
 
-use super::{floods::Seen, inquiry::replicas};
-use crate::{local::Local, message::Body, versioning::stage_of};
+use super::{
+    floods::Seen,
+    inquiry::replicas,
+    messages::{Progress, Question, Testimony},
+};
+use crate::{PeerMessage, local::Local, message::Body, versioning::stage_of};
 
 /// The pause between two searches. It is longer in a large cluster, whose start can starve a host.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -36,7 +41,29 @@ const STEPS: u8 = 3;
 pub(crate) enum Tunnel {
     Search(Search),
     /// For the last replica on the route, from the first.
-    Cargo(Vec<Node>, Message),
+    Routed(Vec<Node>, Cargo),
+}
+
+/// All that a tunnel can carry. The last three are those of [`Body`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Cargo {
+    Consensus(Message),
+    Summons { asker: Node, inquiry: Option<Question>, via: Option<Seat> },
+    Testimony(Box<Testimony>),
+    Inquiry(Progress),
+}
+
+impl Cargo {
+    fn of_inquiry(body: &Body) -> Option<Self> {
+        match body {
+            Body::Summons { asker, inquiry, via } => {
+                Some(Self::Summons { asker: *asker, inquiry: inquiry.clone(), via: *via })
+            }
+            Body::Testimony(testimony) => Some(Self::Testimony(testimony.clone())),
+            Body::Inquiry(progress) => Some(Self::Inquiry(progress.clone())),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +97,12 @@ struct Route {
     confirmed_at: Instant,
 }
 
+impl Route {
+    fn is_fresh(&self, now: Instant, cluster: &Cluster) -> bool {
+        now < self.confirmed_at + PAUSES_PER_ROUTE * pause(cluster)
+    }
+}
+
 impl Tunnels {
     /// Searches for the peers that consensus misses. There is no timer, since it then greets them at every heartbeat.
     pub fn poll(&mut self, own: &mut Local<impl Archive>) {
@@ -92,37 +125,71 @@ impl Tunnels {
         }
     }
 
-    /// Sends a message to the peer in `seat`, if a route to that is known.
+    /// Sends a message of consensus to the peer in `seat`, if a route to that is known.
     pub fn send(&self, own: &mut Local<impl Archive>, seat: Seat, message: Message) {
-        let route = self.route(own.now, own.cluster(), seat);
-        // The direct path has a copy already.
-        if let Some(Route { nodes, .. }) = route.filter(|it| it.nodes.len() > 2) {
-            post(own, nodes[1], Tunnel::Cargo(nodes.clone(), message));
-        }
+        let route = self.detour(own.now, own.cluster(), seat);
+        own.out.peers.extend(route.map(|it| dispatch(it, Cargo::Consensus(message))));
     }
 
-    pub fn handle(&mut self, own: &mut Local<impl Archive>, from: Node, tunnel: Tunnel) {
-        match tunnel {
-            Tunnel::Search(search) if search.passed.last() == Some(&from) => {
-                self.handle_search(own, search)
-            }
-            Tunnel::Cargo(route, message) if is_path(own.cluster(), &route) => {
-                let Some(hop) = route.windows(2).position(|it| it == [from, own.node]) else {
-                    return;
-                };
-                if let Some(&next) = route.get(hop + 2) {
-                    post(own, next, Tunnel::Cargo(route, message));
-                } else if route[0].shard == own.node.shard {
-                    own.consensus.handle_tunnelled(own.now, route[0].seat, message);
-                }
-            }
-            Tunnel::Search(_) | Tunnel::Cargo(..) => {}
+    /// Adds copies of the messages of inquiries that are for those peers in our `shard`.
+    pub fn copy_inquiries(
+        &mut self,
+        now: Instant,
+        (cluster, shard): (&Cluster, ShardId),
+        messages: &mut Vec<(Node, PeerMessage)>,
+    ) {
+        if self.routes.is_empty() {
+            return;
         }
+        self.routes.retain(|_, it| it.is_fresh(now, cluster));
+        let copy = |(to, message): &(Node, PeerMessage)| {
+            let route = self.detour(now, cluster, to.seat).filter(|_| to.shard == shard)?;
+            Some(dispatch(route, Cargo::of_inquiry(&message.0)?))
+        };
+        let copies = Vec::from_iter(messages.iter().filter_map(copy));
+        messages.extend(copies);
+    }
+
+    /// Gives a message of an inquiry that has arrived, with the peer that wrote it.
+    pub fn handle(
+        &mut self,
+        own: &mut Local<impl Archive>,
+        from: Node,
+        tunnel: Tunnel,
+    ) -> Option<(Node, Body)> {
+        let (route, cargo) = match tunnel {
+            Tunnel::Search(search) => {
+                self.handle_search(own, from, search);
+                return None;
+            }
+            Tunnel::Routed(route, cargo) => (route, cargo),
+        };
+        let hop = route.windows(2).position(|it| it == [from, own.node]);
+        let hop = hop.filter(|_| is_path(own.cluster(), &route))?;
+        if let Some(&next) = route.get(hop + 2) {
+            own.out.peers.push(address(next, Tunnel::Routed(route, cargo)));
+            return None;
+        }
+        let author = Some(route[0]).filter(|it| it.shard == own.node.shard)?;
+        let body = match cargo {
+            Cargo::Consensus(message) => {
+                own.consensus.handle_tunnelled(own.now, author.seat, message);
+                return None;
+            }
+            Cargo::Summons { asker, inquiry, via } => Body::Summons { asker, inquiry, via },
+            Cargo::Testimony(testimony) => Body::Testimony(testimony),
+            Cargo::Inquiry(progress) => Body::Inquiry(progress),
+        };
+        Some((author, body))
+    }
+
+    /// The route to a peer, unless it is the direct path, which has a copy already.
+    fn detour(&self, now: Instant, cluster: &Cluster, seat: Seat) -> Option<&[Node]> {
+        self.route(now, cluster, seat).map(|it| &it.nodes[..]).filter(|it| it.len() > 2)
     }
 
     fn route(&self, now: Instant, cluster: &Cluster, seat: Seat) -> Option<&Route> {
-        let route = self.routes.get(&seat);
-        route.filter(|it| now < it.confirmed_at + PAUSES_PER_ROUTE * pause(cluster))
+        self.routes.get(&seat).filter(|it| it.is_fresh(now, cluster))
     }
 
     fn begin(
@@ -137,7 +204,10 @@ impl Tunnels {
         flood(own, Search { passed: vec![own.node], target, helper, name, step, found });
     }
 
-    fn handle_search(&mut self, own: &mut Local<impl Archive>, mut search: Search) {
+    fn handle_search(&mut self, own: &mut Local<impl Archive>, from: Node, mut search: Search) {
+        if search.passed.last() != Some(&from) {
+            return;
+        }
         search.passed.push(own.node);
         let (cluster, Search { target, helper, name, step, .. }) = (own.cluster(), &search);
         let author = search.passed[0];
@@ -185,10 +255,14 @@ fn flood(own: &mut Local<impl Archive>, search: Search) {
     let (cluster, shard) = (own.cluster(), search.passed[0].shard);
     let helpers = replicas(cluster, search.helper).filter(|it| it.shard != shard);
     for to in replicas(cluster, shard).chain(helpers).filter(|it| !search.passed.contains(it)) {
-        post(own, to, Tunnel::Search(search.clone()));
+        own.out.peers.push(address(to, Tunnel::Search(search.clone())));
     }
 }
 
-fn post(own: &mut Local<impl Archive>, to: Node, tunnel: Tunnel) {
-    own.out.peers.push((to, Body::Tunnel(Box::new(tunnel)).into()));
+fn dispatch(route: &[Node], cargo: Cargo) -> (Node, PeerMessage) {
+    address(route[1], Tunnel::Routed(route.to_vec(), cargo))
+}
+
+fn address(to: Node, tunnel: Tunnel) -> (Node, PeerMessage) {
+    (to, Body::Tunnel(Box::new(tunnel)).into())
 }

@@ -101,3 +101,10 @@ fn no_route_is_sought_before_the_upgrade_is_finalized() {
         ",
     );
 }
+
+/// Three shards have a replica on the machine that is cut off, so no replica of one reaches all of another.
+#[test]
+fn shards_that_share_their_machines_hear_each_other_through_a_fourth() {
+    let cut = "cut 0 of alice from 1,2 of alice";
+    every_shard_serves_after_a_power_cut("machines in groups", cut, PLAIN);
+}
