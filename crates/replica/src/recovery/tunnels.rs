@@ -41,7 +41,7 @@ const STEPS: u8 = 3;
 pub(crate) enum Tunnel {
     Search(Search),
     /// For the last replica on the route, from the first.
-    Routed(Vec<Node>, Cargo),
+    Routed(Vec<Node>, Box<Cargo>),
 }
 
 /// All that a tunnel can carry. The last three are those of [`Body`].
@@ -171,7 +171,7 @@ impl Tunnels {
             return None;
         }
         let author = Some(route[0]).filter(|it| it.shard == own.node.shard)?;
-        let body = match cargo {
+        let body = match *cargo {
             Cargo::Consensus(message) => {
                 own.consensus.handle_tunnelled(own.now, author.seat, message);
                 return None;
@@ -260,7 +260,7 @@ fn flood(own: &mut Local<impl Archive>, search: Search) {
 }
 
 fn dispatch(route: &[Node], cargo: Cargo) -> (Node, PeerMessage) {
-    address(route[1], Tunnel::Routed(route.to_vec(), cargo))
+    address(route[1], Tunnel::Routed(route.to_vec(), Box::new(cargo)))
 }
 
 fn address(to: Node, tunnel: Tunnel) -> (Node, PeerMessage) {
