@@ -141,6 +141,22 @@ stories! {
         reconnect; cut off seat 4 of alice; wait 2000ms
         trouble of seat 0 of alice     => strict
     "
+    // Bug 473. Seat 4 hears no request, so three promise to vacate seat 0 in vain. That never restarts.
+    a_promise_about_a_machine_that_was_only_cut_off_ends_while_it_runs: "
+        set lost_after_ms 3000
+        five seats
+        fund alice 100; fund bob 1
+        cut off seat 0 of alice
+        start seat 1 of alice; start seat 2 of alice; start seat 3 of alice; start seat 4 of alice; wait 1000ms
+        cut 1,2,3 of alice towards 4 of alice; wait 5000ms
+        reconnect; wait 3000ms
+        pay alice bob 10 safe          => completed
+        wait 3000ms
+        starts of seat 0 of alice      => 1
+        replicas serving alice         => 5
+        start seat 1 of alice; start seat 2 of alice; start seat 3 of alice; stop seat 4 of alice; wait 8000ms
+        pay alice bob 10 safe          => completed
+    "
     but_they_wait_if_one_of_them_is_doubted: "
         set lost_after_ms 3000
         five seats
