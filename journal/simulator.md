@@ -266,7 +266,7 @@ None is a regression since `b86fd7a2`. The first and third seeds fail there too,
 
 On the same code, `ORACLE_ONLY=1 crates/sim/bugs/hunt` **caught all 113 planted bugs**. Stories caught 15, and the oracle caught 98. It needed seed 1,780 for `escrow-is-refundable`, and no seed beyond 280 for any other.
 
-At `b3614fc5` the hunt caught all 148, of which stories caught 21. `copy-is-above-suspicion` now needs seed 4,674, where it once needed 110, and we did not find out why. Two tests of the storage catch it at once. No other needed a seed beyond 222.
+At `b3614fc5` the hunt caught all 148, of which stories caught 21. `copy-is-above-suspicion` now needs seed 4,674, where it once needed 110, and we did not find out why. Two tests of the storage catch it at once, and the hunt now names one of those. No other needed a seed beyond 222.
 500 fresh seeds each passed there with `--shelf`, `--reshard`, `--lost`, and `--groups --bounds --assets --cancels`.
 
 ## The faults and the checks in full

@@ -50,3 +50,6 @@ So each of the six moments that they gain is one of bug 94, and both failed seve
 Liveness seed 2476 is this bug too. A replica outside the majority has syncs of 2.5 s. The first wait ends at 5.0 s and the second at 8.6 s, and the leader's own syncs of a second take the rest.
 
 **A seventh attempt** put off a replica's first write until it claims its seat, so that a slow founder needs one sync less. Seeds 2,000 to 2,999 then all passed. But that write also records the doubt against a disk, and three tests failed, among them `a_second_restart_does_not_launder_a_copy`. The expected failure still failed. It was taken out.
+
+**An eighth attempt** ([the patch](../patches/claim-counts-as-a-start.patch)) let the first election go ahead once every founder had synced its claim, which is one sync before its start. A founder claims only after it has heard every peer and every other shard.
+The expected failure still failed, since its replica goes deaf before it claims. And the test of bug 94 failed: a founder that is cut off between its claim and its floor has no mark, so it does not count later. It was taken out.

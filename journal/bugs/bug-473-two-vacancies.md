@@ -56,5 +56,5 @@ If the asker died for good after it had got a promise, and the silent seat retur
 
 **Cost.** After a promise that came to nothing, its seat is away for a few round trips, and there is an election if it led. The holder of a promise sends one small message with each heartbeat.
 
-**Tests.** `crates/consensus/tests/shard/vacancies.rs`, where `even_if_that_seat_has_kept_its_mark` is expected to fail, `random_faults_leave_one_vacancy_at_most_without_an_operator`, and the planted bug `two-promises-at-once`.
+**Tests.** `crates/consensus/tests/shard/vacancies.rs`, where `even_if_that_seat_has_kept_its_mark` is expected to fail, `random_faults_leave_one_vacancy_at_most_without_an_operator`, the story `a_promise_about_a_machine_that_was_only_cut_off_ends_while_it_runs`, and the planted bug `two-promises-at-once`.
 Three older tests let B return without a mark, and demanded that the four wait for A. B now ends that wait, so it returns with its mark in those, and `a_vacancy_that_its_seat_has_outranked_never_counts` has the other case. None of this was staged on real processes.

@@ -22,6 +22,9 @@
 **What remains.** The shards still wait if shard 0 loses its majority after its last request for a vote, and before anybody has heard its decision. That is one round trip and one commit, where it was the whole pause, which a slow shard can stretch to 1.5 s.
 They also wait if every shard that has not voted is itself away, or has elected a leader that found it drained. The status then has the advice `paused`, which names the shards and the remedy.
 
+**On real processes**, shard 1's followers were frozen for 0.1 s as the pause began, under 400 transfers a second, and two of shard 0's three machines were killed. Shard 1 withdrew and paid in all five runs, of which two had shard 0 on `fc1cbfc0`.
+In two more runs the machines were killed just after the decision was proposed. Shard 1 then waited, and the doubling ended once they were back. The history checker and the audit passed in all seven.
+
 **Cost.** The pause has one more round trip. An election in shard 0 that takes over 1.5 s now calls the doubling off.
 
 These were weighed, and not built:

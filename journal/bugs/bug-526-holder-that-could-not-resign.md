@@ -18,7 +18,7 @@ That term would depose the leader. So an heir now takes it only once it has wait
 - An heir that has its floor sooner has it from a leader or from every peer. Those ask nothing of a bequest, and such an heir did without one whenever this holder did not resign.
 
 **On real processes**, a machine restarted while it was cut off from the leaders of 8 to 12 shards of 24. Its seats in those then moved, and the third machine was killed as the first seat arrived.
-With `fc1cbfc0`, all of those shards still had no leader 9 s later, in both of two runs. With the fix, all 24 had one in each of six runs. The audits balanced.
+With `fc1cbfc0`, all of those shards still had no leader 9 s later, in both of two runs. With the fix, all 24 had one in each of six runs, and in four more in which the old holder had the fix and some of the others ran `fc1cbfc0`. The audits balanced.
 
 **Cost.** If the heir runs version 19, such a move ends with an election.
 

@@ -32,6 +32,10 @@ The skip cannot be left out, since such a replica may have voted against that ve
 **A seventh attempt** left out the delay only before a sync that begins with no entry, such as a vote's, so that proposals still share theirs. It was made in the tests' model of a disk. The expected failure then passed, in 9.97 s.
 But of 3,620 liveness runs, from seeds 1,000 to 2,999, 48 took over 6 s, against 42. It would have hidden the bug from its test without making it rarer, and was taken out.
 
+**An eighth attempt** ([the patch](../patches/no-courtesy-after-a-failed-winner.patch)) let a replica whose disk is busy stand at once after a winner had failed, where it gives quick disks one election timeout to go first.
+The expected failure took 10.16 s, against 10.22. Of 1,809 liveness runs, from seeds 1,000 to 2,999, 16 took over 6 s, against 15. It was taken out.
+A voter could also sync its candidate's first entry with its vote, which saves one sync in each term. That was not built, since it loses commits: the voter of a stale candidate that loses would have a log which outranks every sound one.
+
 Of the liveness seeds 1,000 to 12,999, only 12716 showed this bug after the fourth attempt. A leader whose disk hung lasted 3.5 s, a faulty replica won the next term, and the third term was wasted too. That seed has since taken another course.
 So have 8116 and 9540, which pass at `9e4e05c` although nothing was fixed for them.
 
