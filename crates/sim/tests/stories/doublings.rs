@@ -1,12 +1,15 @@
 //! Shard 0, which is Alice's, loses its majority during a doubling's pause (bug 498). Dave's shard has servers
 //! of its own.
 
+const FUNDED: &str = "
+    set families 8
+    machines in groups
+    fund alice 100; fund bob 100; fund carol 100; fund dave 100";
+
 stories! {
     // Bob's and Carol's shards have voted, and go on because Dave's has not.
     the_other_shards_leave_a_pause_if_one_has_yet_to_vote: "
-        set families 8
-        machines in groups
-        fund alice 100; fund bob 100; fund carol 100; fund dave 100
+        {FUNDED}
         begin a doubling; isolate leader of dave
         wait 100ms
         break seat 0 of alice; break seat 1 of alice
@@ -22,9 +25,7 @@ stories! {
     "
 
     or_if_one_has_never_heard_of_it: "
-        set families 8
-        machines in groups
-        fund alice 100; fund bob 100; fund carol 100; fund dave 100
+        {FUNDED}
         begin a doubling; separate alice from dave
         wait 100ms
         break seat 0 of alice; break seat 1 of alice
@@ -38,9 +39,7 @@ stories! {
 
     // Shard 0 logs its decision, and commits that much later.
     no_shard_leaves_a_pause_once_all_have_voted_even_under_another_leader: "
-        set families 8
-        machines in groups
-        fund alice 100; fund bob 100; fund carol 100; fund dave 100
+        {FUNDED}
         begin a doubling; break seat 1 of alice; break seat 2 of alice
         wait 1200ms
         hand over leader of dave to seat 1
