@@ -7,6 +7,14 @@ const exact = z.union([z.int(), z.string().regex(/^-?\d+$/)]).transform((value) 
 const text = z.string();
 const count = z.int();
 
+/**
+ * Keeps the fields that it does not declare, since a later release's `recover` may need them in a
+ * saved event. They are left out of the type, so that a misspelt field still fails to compile.
+ */
+function object<Shape extends z.ZodRawShape>(shape: Shape): z.ZodObject<Shape> {
+  return z.looseObject(shape);
+}
+
 const tier = z.enum(["instant", "fast", "safe"]);
 export type Tier = z.infer<typeof tier>;
 
@@ -38,13 +46,11 @@ const movement = {
   replaces: text.optional(),
   may_grow: z.boolean().optional(),
   /** For a hold or a payment that a run has made: that run, and which attempt at which row. */
-  run: z
-    .object({
-      name: text,
-      owner: exact.nullable(),
-      turns: z.array(z.object({ row: text, turn: count })).optional(),
-    })
-    .optional(),
+  run: object({
+    name: text,
+    owner: exact.nullable(),
+    turns: z.array(object({ row: text, turn: count })).optional(),
+  }).optional(),
   /** With `up_to`, `amount` is what it pays, and `requested` the most that was asked for. */
   up_to: z.boolean().optional(),
   requested: exact.optional(),
@@ -58,7 +64,7 @@ const movement = {
   ...membership,
 };
 
-const legOutcome = z.object({
+const legOutcome = object({
   id: text,
   to: exact,
   amount: exact,
@@ -70,7 +76,7 @@ export type LegOutcome = z.infer<typeof legOutcome>;
 
 const holdStatus = z.enum(["active", "captured", "voided", "expired", "rejected"]);
 
-export const outcome = z.object({
+export const outcome = object({
   ...movement,
   status,
   /** For a hold: what has become of it. Its `status` says only whether it was granted. */
@@ -95,7 +101,9 @@ export function isTerminal({ status }: Outcome): boolean {
   return status !== "tentative" && status !== "debited";
 }
 
-const rowOutcome = z.object({
+const rowOutcome = object({
+  /** Its place in its list, from 1. */
+  row: count.optional(),
   /** The ID of its latest attempt. */
   id: text,
   from: exact,
@@ -110,7 +118,7 @@ const rowOutcome = z.object({
 });
 export type RowOutcome = z.infer<typeof rowOutcome>;
 
-export const run = z.object({
+export const run = object({
   name: text,
   owner: exact.nullable(),
   /** What an amendment must name. It is 0 if the run is not recorded. */
@@ -123,9 +131,10 @@ export const run = z.object({
 });
 export type Run = z.infer<typeof run>;
 
-export const problem = z.object({
+export const problem = object({
   status: count,
   code: text,
+  title: text.optional(),
   detail: text,
   effect: z.enum(["none", "unknown"]).nullish(),
   id: text.nullish(),
@@ -137,11 +146,11 @@ export const problem = z.object({
 });
 export type Problem = z.infer<typeof problem>;
 
-export const batchResults = z.object({ results: z.array(z.union([outcome, problem])) });
+export const batchResults = object({ results: z.array(z.union([outcome, problem])) });
 
-export const groupResults = z.object({ results: z.array(outcome) });
+export const groupResults = object({ results: z.array(outcome) });
 
-export const wallet = z.object({
+export const wallet = object({
   id: exact,
   final: exact,
   reserved: exact,
@@ -171,11 +180,16 @@ export const pastBalance = wallet
 /** A wallet's final balance after all events through `at_ms`. Once `complete`, it cannot change. */
 export type PastBalance = z.infer<typeof pastBalance>;
 
-export const wallets = z.object({ wallets: z.array(wallet.nullable()) });
-export const opened = z.object({ count, created_count: count });
-export const closed = z.object({ id: exact, closed: z.literal(true) });
+export const wallets = object({ wallets: z.array(wallet.nullable()) });
+export const opened = object({
+  count,
+  created_count: count,
+  created: z.boolean().optional(),
+  id: exact.nullish(),
+});
+export const closed = object({ id: exact, closed: z.literal(true) });
 
-export const hold = z.object({
+export const hold = object({
   id: text,
   key: text,
   from: exact,
@@ -197,7 +211,7 @@ export const hold = z.object({
 /** A hold, now. Unless it was rejected, `captured`, `released` and `remaining` add up to `amount`. */
 export type Hold = z.infer<typeof hold>;
 
-export const holds = z.object({ holds: z.array(hold), next: text.nullable() });
+export const holds = object({ holds: z.array(hold), next: text.nullable() });
 
 const requester = {
   /** The name of the token whose request caused the event. */
@@ -206,13 +220,13 @@ const requester = {
   by_id: text.optional(),
 };
 
-export const freezeEvent = z.object({
+/** Where and when an event was committed, and at whose request. */
+const place = { shard: count, number: count, at_ms: count, ...requester };
+
+export const freezeEvent = object({
   type: z.enum(["frozen", "unfrozen"]),
   wallet: exact,
-  shard: count,
-  number: count,
-  at_ms: count,
-  ...requester,
+  ...place,
 });
 export type FreezeEvent = z.infer<typeof freezeEvent>;
 
@@ -225,30 +239,34 @@ export const boundsEvent = freezeEvent.extend({
 export type BoundsEvent = z.infer<typeof boundsEvent>;
 
 /** Wallets were opened, or one was closed. */
-export const lifecycleEvent = z.object({
+export const lifecycleEvent = object({
   type: z.enum(["opened", "closed"]),
   wallets: z.array(exact),
   asset: text.optional(),
-  shard: count,
-  number: count,
-  at_ms: count,
+  ...place,
 });
 export type LifecycleEvent = z.infer<typeof lifecycleEvent>;
 
 /** Part of a run was recorded. It has one of `page`, `row` and `revision`, for a recovery. */
-export const runEvent = z.object({
+export const runEvent = object({
   type: z.literal("run"),
   name: text,
   owner: exact.nullable(),
-  page: z.unknown().optional(),
-  row: z.unknown().optional(),
-  revision: z.unknown().optional(),
-  shard: count,
-  number: count,
-  at_ms: count,
+  page: object({ draft: text, number: count, rows: count }).optional(),
+  row: object({
+    id: text,
+    first_key: text,
+    attempt: count,
+    to: exact,
+    amount: exact,
+    reference: text.nullish(),
+    withdrawn: z.boolean(),
+  }).optional(),
+  revision: object({ draft: text, number: count, pages: count }).optional(),
+  ...place,
 });
 
-export const transferEvent = z.object({
+export const transferEvent = object({
   type: z.enum([
     ...legStatus.options,
     "pending",
@@ -282,34 +300,43 @@ export const transferEvent = z.object({
 /** A step in a transfer's life. */
 export type TransferEvent = z.infer<typeof transferEvent>;
 
+/** A shard has a new leader. */
+export const termEvent = object({ type: z.literal("term"), term: count, ...place });
+
+/** News about the stream itself. */
+export const streamMarker = z.discriminatedUnion("type", [
+  object({ type: z.literal("stalled"), shard: count }),
+  object({
+    type: z.literal("cursor"),
+    cursor: text.optional(),
+    /** Whether the stream leaves events out, so that `tollgate recover` must not take it as whole. */
+    filtered: z.boolean().optional(),
+    /** An event that only `tollgate recover` needs, which would take its number for a gap. */
+    kept: object({ type: z.literal("kept"), transfer: text, ...place }).optional(),
+  }),
+]);
+
 export const streamEvent = z.discriminatedUnion("type", [
   transferEvent,
   freezeEvent,
   boundsEvent,
   lifecycleEvent,
   runEvent,
-  z.object({ type: z.literal("term"), term: count, shard: count, number: count, at_ms: count }),
-  z.object({ type: z.literal("stalled"), shard: count }),
-  z.object({
-    type: z.literal("cursor"),
-    /** An event that only `tollgate recover` needs, which would take its number for a gap. */
-    kept: z
-      .object({
-        type: z.literal("kept"),
-        transfer: text,
-        shard: count,
-        number: count,
-        at_ms: count,
-      })
-      .optional(),
-  }),
+  termEvent,
+  streamMarker,
 ]);
 /** Store `cursor` along with what the event made you do, and resume from it. */
 export type StreamEvent = z.infer<typeof streamEvent> & { cursor: string };
 
-export const history = z.object({ events: z.array(transferEvent), next: text.nullable() });
+export const history = object({
+  events: z.array(transferEvent),
+  next: text.nullable(),
+  opening_balance: exact.optional(),
+  closing_balance: exact.optional(),
+  complete: z.boolean().optional(),
+});
 
-const sums = z.object({
+const sums = object({
   issued: exact,
   final: exact,
   escrow: exact,
@@ -326,7 +353,7 @@ const totals = {
   balanced: z.boolean(),
 };
 
-export const audit = z.object({
+export const audit = object({
   ...totals,
   pending: exact,
   backing: exact,
@@ -337,7 +364,7 @@ export const audit = z.object({
 /** A fresh checkpoint, and whether its money adds up. */
 export type Audit = z.infer<typeof audit>;
 
-const caps = z.object({
+const caps = object({
   amount: exact,
   total: exact,
   incoming: exact,
@@ -347,17 +374,38 @@ const caps = z.object({
   window: count,
 });
 
-const replica = z.object({
+/** Counts that only grow, until the replica restarts. */
+const activity = object({
+  downgraded: count,
+  refused: count,
+  reverted_roots: count,
+  reverted_dependents: count,
+  lots_withdrawn: count,
+  /** For each tier, how many answers fell into each bucket of `latency_bounds_us`. */
+  latency: z.array(z.array(count)),
+});
+
+const advice = object({
+  code: text,
+  severity: text,
+  findings: z.array(object({ subject: text, reason: text })),
+  remedy: text,
+});
+
+const replica = object({
   seat: count,
   machine: text,
   up: z.boolean(),
   role: text.nullish(),
   lag: count.nullish(),
   diverged: z.boolean(),
-  trouble: z.object({ code: text, reason: text, remedy: text }).nullish(),
+  trouble: object({ code: text, reason: text, remedy: text }).nullish(),
+  activity: activity.nullish(),
+  /** The versions that its program can run. */
+  speaks: object({ oldest: count, newest: count }).nullish(),
 });
 
-const shard = z.object({
+const shard = object({
   shard: count,
   home: text.nullish(),
   away: z.boolean().default(false),
@@ -377,36 +425,47 @@ const shard = z.object({
   links_down: z.array(count),
   links_relayed: z.array(count),
   halted: z.array(count),
-  store: z
-    .object({
-      url: text,
-      public_key: text.nullish(),
-      id: text.nullish(),
-      restorable: z.boolean(),
-      unverified: text.nullish(),
-      lag_ms: count,
-      error: text.nullable(),
-    })
-    .nullish(),
+  store: object({
+    url: text,
+    public_key: text.nullish(),
+    id: text.nullish(),
+    restorable: z.boolean(),
+    unverified: text.nullish(),
+    lag_ms: count,
+    error: text.nullable(),
+  }).nullish(),
   replicas: z.array(replica),
 });
 
-export const clusterStatus = z.object({
+export const clusterStatus = object({
   id: text,
   dev: z.boolean(),
   at_ms: count,
   healthy: z.boolean(),
   warnings: z.array(text),
+  /** What is wrong, and what to do about it. */
+  advice: z.array(advice).default([]),
+  active_version: count.nullish(),
+  accepted_version: count.nullish(),
+  latency_bounds_us: z.array(count).default([]),
   families: count.optional(),
   homes: z.array(text).default([]),
   caps,
   shards: z.array(shard),
   cursor: text,
-  checkpoint: z.object({ ...totals, at_ms: count }).nullish(),
+  checkpoint: object({ ...totals, at_ms: count }).nullish(),
 });
 /** Every shard's state. */
 export type ClusterStatus = z.infer<typeof clusterStatus>;
 
-export const readiness = z.object({ cluster: text, shards: count, unreachable: z.array(count) });
+export const readiness = object({
+  cluster: text,
+  shards: count,
+  unreachable: z.array(count),
+  company_certificate_starts_ms: count.nullish(),
+  company_certificate_expires_ms: count.nullish(),
+  intermediate_expires_ms: count.nullish(),
+  removals_refused: count.nullish(),
+});
 /** Which shards a gateway can pass requests to. */
 export type Readiness = z.infer<typeof readiness>;

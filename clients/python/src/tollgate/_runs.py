@@ -40,6 +40,8 @@ class RowOutcome:
     reason: str | None
     earlier: bool
     """Whether it was paid before the request that gave this answer."""
+    row: int | None = None
+    """Its place in its list, from 1."""
 
     @classmethod
     def from_json(cls, json: Json) -> RowOutcome:
@@ -52,6 +54,7 @@ class RowOutcome:
             status=json["status"],
             reason=json.get("reason"),
             earlier=json["earlier"],
+            row=json.get("row"),
         )
 
 

@@ -224,6 +224,14 @@ class LegOutcome:
         return cls(**same, payee=int(json["to"]), amount=int(json["amount"]))
 
 
+# The fields that only some outcomes have, and that need no conversion.
+_OUTCOME_OPTIONS = frozenset(
+    ("asset", "force", "up_to", "shard", "run", "group", "member", "member_count")
+    + ("hold", "keep", "hold_status", "replaces", "may_grow")
+    + ("refund_of", "part_of", "leg", "leg_count")
+)
+
+
 @dataclass(frozen=True, kw_only=True)
 class Outcome:
     """How far a transfer has got. A rejection or a revert is an outcome, not an error."""
@@ -245,7 +253,8 @@ class Outcome:
     keep: bool = False
     refund_of: str | None = None
     leg: int | None = None
-    """For a refund, the index of the leg that it names."""
+    """If this is one leg, its index among `leg_count`. For a refund, the leg that it names."""
+    leg_count: int | None = None
     legs: tuple[LegOutcome, ...] = ()
     """If it has any, `payee` is None and `amount` is their sum."""
     asset: str | None = None
@@ -266,6 +275,13 @@ class Outcome:
     force: bool = False
     replaces: str | None = None
     """For a hold that takes the place of another: that one."""
+    may_grow: bool | None = None
+    """For such a hold: whether it may take more than that one had left."""
+    run: Json | None = field(default=None, hash=False)
+    """For a hold or a payment that a run has made: that run, as the gateway gives it."""
+    term: int | None = None
+    """While it is tentative: the term of the leader of `shard` that accepted it."""
+    shard: int | None = None
 
     @property
     def terminal(self) -> bool:
@@ -289,23 +305,12 @@ class Outcome:
             "depends_on": tuple(json["depends_on"]),
             "reference": json.get("reference"),
             "kind": json.get("kind", "payment"),
+            "term": json.get("term"),
         }
-        if "hold_status" in json:
-            fields.update(hold_status=json["hold_status"], replaces=json.get("replaces"))
-        if "group" in json:
-            fields.update({name: json[name] for name in ("group", "member", "member_count")})
-        if "part_of" in json:
-            fields["part_of"] = json["part_of"]
-        if "hold" in json:
-            fields.update(hold=json["hold"], keep=json["keep"])
-        if "refund_of" in json:
-            fields.update(refund_of=json["refund_of"], leg=json.get("leg"))
-        if "up_to" in json:
-            fields.update(up_to=True, requested=int(json["requested"]))
-        if "force" in json:
-            fields["force"] = True
-        if "asset" in json:
-            fields["asset"] = json["asset"]
+        for name in json.keys() & _OUTCOME_OPTIONS:
+            fields[name] = json[name]
+        if "requested" in json:
+            fields["requested"] = int(json["requested"])
         if "legs" in json:
             fields["legs"] = tuple(map(LegOutcome.from_json, json["legs"]))
         return _new(cls, fields)
@@ -394,13 +399,17 @@ class Hold:
     """The member of that group that was at fault, if that is why it was rejected."""
     replaces: str | None = None
     """The hold whose place it has taken, or was to take."""
+    member: int | None = None
+    """Its index in its group, which has `member_count` members."""
+    member_count: int | None = None
 
     @classmethod
     def from_json(cls, json: Json) -> Hold:
         fields = {name: json[name] for name in ("id", "key", "status", "reason", "expires_at_ms")}
         for name in ("amount", "remaining", "captured", "released"):
             fields[name] = int(json[name])
-        for name in ("reference", "asset", "group", "caused_by", "replaces"):
+        membership = ("group", "member", "member_count")
+        for name in ("reference", "asset", "caused_by", "replaces", *membership):
             fields[name] = json.get(name)
         return cls(**fields, payer=int(json["from"]))
 
