@@ -329,6 +329,38 @@ def test_a_shard_keeps_its_halves_through_a_restore(receiver, start, tmp_path):
         until(lambda: credited(receiver) == 1024 + 15)
 
 
+@pytest.mark.parametrize("release", [None, LAST_RELEASE], ids=["this release", "the last release"])
+@pytest.mark.parametrize("doubles", [False, True])
+def test_a_token_that_is_tied_to_its_wallet_goes_on_after_a_restore(
+    release, doubles, receiver, start, tmp_path
+):
+    """Bug 681. A doubling moves wallet 3 to the upper half."""
+
+    def deliver(fleet, amount):
+        pay_each(fleet, amount)
+        token = fleet.run("token", "create", f"shop-{amount}", "--scopes=read", "--read-wallets=3")
+        env = access(fleet.folder) | {"TOLLGATE_TOKEN": token.strip()}
+        webhook = start(receiver.url, "--wallet=3", "--types=any_credit", "--from-start", **env)
+        until(lambda: amount in receiver.amounts())
+        webhook.terminate()
+        webhook.wait()
+
+    with Fleet(build(release) if release else BINARY, tmp_path) as fleet:
+        found_alone(fleet, "--shards=1")
+        deliver(fleet, 8)
+        if doubles:
+            fleet.run("reshard")
+        deliver(fleet, 9)
+        fleet.run("backup", "backup")
+        fleet.run("export", "export")
+    before = len(receiver.accepted)
+    with restored(tmp_path / "restored") as fleet:
+        deliver(fleet, 10)
+    # The webhook may have been stopped before it heard that 9 was accepted.
+    assert receiver.amounts()[before:] in ([10], [9, 10])
+    assert credited(receiver) == 8 + 9 + 10
+
+
 def test_an_event_from_before_version_20_keeps_its_id(receiver, start, tmp_path):
     def deliver(program, count):
         """A new folder delivers all that there is."""

@@ -35,68 +35,82 @@ pub async fn go_on(
 
     let read = lost.iter().map(|it| Some((it, StreamCursor::foreign_places(&it.cursor)?)));
     let lost = read.collect::<Option<Vec<_>>>().context("the cursor in --dir is damaged")?;
+    // A token may be tied to the wallet, and so read only its shard. That has all that it inherited from the others.
+    let home = wallet.map(|it| client.shard_of(it));
+    let mut has_delivered = false;
     for shard in cursor.covered(all) {
         let places =
             lost.iter().filter_map(|(it, all)| Some((it.cluster.as_deref(), *all.get(&shard)?)));
-        if let Some(event) = last_delivered(client, shard, places.collect()).await? {
+        let feed = Feed { client, shard: home.unwrap_or(shard), wallet };
+        if let Some(event) = feed.last_delivered(places.collect()).await? {
             cursor.advance(shard, Cursor { event, ..Cursor::default() });
-        } else if shard < shards {
-            cursor.advance(shard, beginning(client, shard, wallet).await.map_err(explain)?);
+            has_delivered = true;
+        } else if shard < shards && home.is_none() {
+            cursor.advance(shard, beginning(client, shard, None).await.map_err(explain)?);
         }
+    }
+    if let Some(home) = home.filter(|_| !has_delivered) {
+        cursor.advance(home, beginning(client, home, wallet).await.map_err(explain)?);
     }
     Ok(cursor)
 }
 
-/// The last of a shard's events that was delivered from an ancestor. Each of the `places` comes with its cluster's ID.
-///
-/// Only an ancestor has given the backup's events these numbers. Another cluster that was restored from it has not.
-async fn last_delivered(
-    client: &Client,
+/// One shard's feed, as the webhook's token may read it.
+struct Feed<'a> {
+    client: &'a Client,
     shard: ShardId,
-    places: Vec<(Option<&str>, Cursor)>,
-) -> Result<Option<u64>> {
-    let end = client.feed(shard, None, None).await?.cursor;
-    let ancestors = ask_status(client, shard).await?.versions.ancestors;
-    for (id, Cursor { event, term, .. }) in places.into_iter().filter(|(_, it)| it.term != 0) {
-        match ancestors.iter().find(|it| it.epoch == term >> EPOCH_SHIFT) {
-            Some(ancestor) if id.is_none_or(|id| ancestor.may_have_id(id)) => {
-                return Ok(Some(event.min(ancestor.last_event)));
-            }
-            // The backup was from before version 20.
-            None if (term >> EPOCH_SHIFT) + 1 == end.term >> EPOCH_SHIFT => {
-                return last_from_backup(client, shard, event.min(end.event - 1)).await.map(Some);
-            }
-            Some(_) | None => {}
-        }
-    }
-    Ok(None)
+    wallet: Option<WalletId>,
 }
 
-/// The last event up to `most` that the backup had. It searches from the top, since old history may be in a store.
-async fn last_from_backup(client: &Client, shard: ShardId, most: u64) -> Result<u64> {
-    let (mut inside, mut outside, mut stride) = (0, most + 1, 1_u64);
-    while inside + 1 < outside {
-        let event = outside.saturating_sub(stride).max(inside.midpoint(outside));
-        if is_from_backup(client, shard, event).await? {
-            inside = event;
-        } else {
-            outside = event;
+impl Feed<'_> {
+    /// The last of its shard's events that was delivered from an ancestor. Each of the `places` comes with its cluster's ID.
+    ///
+    /// Only an ancestor has given the backup's events these numbers. Another cluster that was restored from it has not.
+    async fn last_delivered(&self, places: Vec<(Option<&str>, Cursor)>) -> Result<Option<u64>> {
+        let end = self.client.feed(self.shard, None, self.wallet).await?.cursor;
+        let ancestors = ask_status(self.client, self.shard).await?.versions.ancestors;
+        for (id, Cursor { event, term, .. }) in places.into_iter().filter(|(_, it)| it.term != 0) {
+            match ancestors.iter().find(|it| it.epoch == term >> EPOCH_SHIFT) {
+                Some(ancestor) if id.is_none_or(|id| ancestor.may_have_id(id)) => {
+                    return Ok(Some(event.min(ancestor.last_event)));
+                }
+                // The backup was from before version 20.
+                None if (term >> EPOCH_SHIFT) + 1 == end.term >> EPOCH_SHIFT => {
+                    return self.last_from_backup(event.min(end.event - 1)).await.map(Some);
+                }
+                Some(_) | None => {}
+            }
         }
-        stride = stride.saturating_mul(2);
+        Ok(None)
     }
-    Ok(inside)
-}
 
-/// A leader knows the term of every event but a backup's, and refuses a cursor that names another.
-async fn is_from_backup(client: &Client, shard: ShardId, event: u64) -> Result<bool> {
-    let misnamed = Cursor { event, term: Term::MAX, ..Cursor::default() };
-    let Err(error) = client.feed_up_to(shard, Some(misnamed), None, 1).await else {
-        return Ok(true);
-    };
-    match error.refusal() {
-        Some(Refusal::LostHistory) => Ok(false),
-        // Whoever goes on from here is told that undelivered events have been forgotten.
-        Some(Refusal::Forgotten(..)) => Ok(true),
-        _ => Err(error.into()),
+    /// The last event up to `most` that the backup had. It searches from the top, since old history may be in a store.
+    async fn last_from_backup(&self, most: u64) -> Result<u64> {
+        let (mut inside, mut outside, mut stride) = (0, most + 1, 1_u64);
+        while inside + 1 < outside {
+            let event = outside.saturating_sub(stride).max(inside.midpoint(outside));
+            if self.is_from_backup(event).await? {
+                inside = event;
+            } else {
+                outside = event;
+            }
+            stride = stride.saturating_mul(2);
+        }
+        Ok(inside)
+    }
+
+    /// A leader knows the term of every event but a backup's, and refuses a cursor that names another.
+    async fn is_from_backup(&self, event: u64) -> Result<bool> {
+        let misnamed = Cursor { event, term: Term::MAX, ..Cursor::default() };
+        let Err(error) = self.client.feed_up_to(self.shard, Some(misnamed), self.wallet, 1).await
+        else {
+            return Ok(true);
+        };
+        match error.refusal() {
+            Some(Refusal::LostHistory) => Ok(false),
+            // Whoever goes on from here is told that undelivered events have been forgotten.
+            Some(Refusal::Forgotten(..)) => Ok(true),
+            _ => Err(error.into()),
+        }
     }
 }
