@@ -234,6 +234,35 @@ def test_each_member_of_a_group_needs_its_own_scope(secure, tmp_path):
     assert secure.final(6201) == 162
 
 
+def test_a_token_with_only_force_may_send_a_batch_or_a_group(secure):
+    """Bug 682."""
+    secure.fund(6210, 6211)
+    disputes = secure.http(secure.create("disputes --scopes force")["token"])
+    # So many rows make a large body, which has a check of its own.
+    for count, atomic in [(2, True), (2, False), (900, False)]:
+        rows = [payment(6210, 6211, force=True) for _ in range(count)]
+        answer = disputes.post("/transfers/batch", json={"transfers": rows, "atomic": atomic})
+        assert {it["status"] for it in answer.raise_for_status().json()["results"]} == {"completed"}
+    rows = [payment(6210, 6211, force=True), payment(6211, 6210)]
+    results = disputes.post("/transfers/batch", json={"transfers": rows}).json()["results"]
+    assert [it["status"] for it in results] == ["completed", 403]
+
+
+def test_a_token_with_only_force_may_wait_with_its_ticket():
+    """Bug 682. The gateway checks the token itself once the wait has lasted a second."""
+    with dev_cluster("--secure", "--shards=2", "--replicas=3") as dev:
+        secure = Secure(dev)
+        secure.fund(1, 3)
+        disputes = secure.http(secure.create("disputes --scopes force")["token"])
+        forced = (payment(1, 3, force=True, tier="instant") for _ in range(100))
+        answers = (disputes.post("/transfers", json=it).json() for it in forced)
+        sent = next(it for it in answers if it["ticket"])
+        assert secure.run("fault lose-majority --shard 1").returncode == 0
+        query = {"wait": "safe", "ticket": sent["ticket"], "timeout_ms": 3000}
+        answer = disputes.get(f"/transfers/{sent['id']}", params=query)
+        assert answer.json()["code"] == "unavailable", answer.text
+
+
 def test_the_log_counts_the_shards_of_today_with_a_file_from_before_a_doubling(tmp_path):
     with dev_cluster("--secure", "--shards=1", "--replicas=1") as dev:
         doubled, old = Secure(dev), shutil.copy(dev.dir / "cluster.toml", tmp_path)

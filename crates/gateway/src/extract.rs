@@ -11,7 +11,6 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::SemaphorePermit;
 use tollgate_client::Client;
-use tollgate_ledger::Scope;
 
 use crate::{
     api::{Code, Effect, Problem},
@@ -50,14 +49,14 @@ impl Caller {
     }
 }
 
-/// A [`Caller`] who is known to have the `transfer` scope, and so may spend the budget for writes.
+/// A [`Caller`] who is known to have a scope that pays, and so may spend the budget for writes.
 pub struct KnownCaller(pub Client);
 
 impl FromRequestParts<Arc<Gateway>> for KnownCaller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Problem> {
-        let known = state.known_tokens.check(&state.client, &parts.headers, Scope::Transfer).await;
+        let known = state.known_tokens.check_payer(&state.client, &parts.headers).await;
         known.map_err(|why| turned_away(&parts.method, why))?;
         Ok(Self(Caller::from_request_parts(parts, state).await?.0))
     }

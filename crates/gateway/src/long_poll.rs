@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout_at};
 use tollgate_client::{Client, Error, ErrorKind, Outcome};
 use tollgate_ledger::{Scope, ShardId, Status, Tier, TransferId};
-use tollgate_wire::{Refusal, Ticket};
+use tollgate_wire::{Refusal, Request, Ticket};
 
 use crate::{api::Problem, budget::Budget, limits::DEADLINE, tokens};
 
@@ -49,9 +49,8 @@ impl LongPoll<'_> {
             };
             if place.is_none() {
                 // A shard that is down has not checked the token.
-                let scope = if self.ticket.is_some() { Scope::Transfer } else { Scope::Read };
                 let caller = self.client.with_deadline(time_left().min(DEADLINE));
-                place = match tokens::authorize(&caller, scope).await {
+                place = match tokens::authorize(&caller, self.scope()).await {
                     Ok(()) => places.take(caller.token_id(), 1),
                     Err(problem) if problem.is_transient() => None,
                     Err(problem) => return Err(problem),
@@ -67,6 +66,12 @@ impl LongPoll<'_> {
             _ = timeout_at(end.into(), pause).await;
         }
         Ok(self.ask(Tier::Instant, DEADLINE).await?)
+    }
+
+    fn scope(&self) -> Scope {
+        let (id, ticket) = (self.id.clone(), self.ticket.clone().map(Box::new));
+        let lookup = Request::Lookup { id, ticket, wait: Tier::Instant };
+        lookup.needs().scope.expect("a lookup takes a token")
     }
 
     async fn slice(&self, wait: Tier, deadline: Duration) -> Slice {
@@ -105,8 +110,6 @@ impl LongPoll<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_wire::Request;
-
     use super::*;
 
     /// Bug 249. Both deadlines run in one router, so a slow machine cannot change their order.

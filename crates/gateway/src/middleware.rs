@@ -223,8 +223,8 @@ impl Middleware {
                 None if size <= SMALL_BODY_BYTES => {}
                 None => {
                     let _unread = parts.extensions.get().map(UnreadBodies::add);
-                    // Only batches and bulk openings need a large body, and both need this scope.
-                    Box::pin(known_tokens.check(client, &parts.headers, Scope::Transfer)).await?;
+                    // Only batches and bulk openings need a large body, and both need a scope that pays.
+                    Box::pin(known_tokens.check_payer(client, &parts.headers)).await?;
                     let token = token_id(parts.headers.get(AUTHORIZATION));
                     read.charge = Some(budgets.writes.charge(token, size)?);
                 }

@@ -57,6 +57,17 @@ impl KnownTokens {
         Ok(())
     }
 
+    /// Fails unless the request's token may make some payment. A forced one needs only `force`.
+    pub async fn check_payer(&self, client: &Client, headers: &HeaderMap) -> Result<(), Problem> {
+        match self.check(client, headers, Scope::Transfer).await {
+            Err(refusal) if refusal.code == Code::Forbidden => {
+                let verdict = Box::pin(self.check(client, headers, Scope::Force)).await;
+                verdict.map_err(|other| if other.code == Code::Forbidden { refusal } else { other })
+            }
+            verdict => verdict,
+        }
+    }
+
     fn lock(&self) -> MutexGuard<'_, BTreeMap<(TokenHash, Scope), Instant>> {
         self.0.lock().expect("nothing panics with it")
     }
