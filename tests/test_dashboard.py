@@ -166,6 +166,24 @@ def test_a_payment_is_found_by_its_reference(dev, page):
         expect(page.locator("#found")).not_to_contain_text(":k1")
 
 
+def test_a_reference_may_end_in_a_space(dev, page):
+    """Bug 683."""
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    dev.client().transfer(key="spaced", payer=alice, payee=bob, amount=7, reference="INV 9 ")
+    page.goto(dev.url)
+    for name, found in [(f" {bob} INV 9 ", ":spaced"), (f" {bob}  ", f"Wallet {bob}")]:
+        page.get_by_label("Wallet or transfer").fill(name)
+        page.get_by_role("button", name="Show").click()
+        expect(page.locator("#found")).to_contain_text(found)
+
+
+def test_a_rejected_issue_shows_its_step(dev, page):
+    """Bug 683."""
+    issue = dev.client().issue(key="euros", to=dev.wallet(0), amount=5, asset="EUR")
+    page.goto(f"{dev.url}#{issue.id}")
+    expect(page.locator("#found td .pill")).to_have_text(["rejected"])
+
+
 def test_a_hold_shows_its_captures_and_its_frozen_wallet(dev, page):
     alice, bob, ledger = dev.wallet(0, 100), dev.wallet(1), dev.client()
     hold = ledger.authorize(key="cart", payer=alice, amount=60)

@@ -29,7 +29,9 @@ export function startLookup() {
   const input = byId("lookup").elements.name;
   byId("lookup").onsubmit = (event) => {
     event.preventDefault();
-    location.hash = input.value.trim().replaceAll("%", "%25");
+    // A reference may end in a space, which an address keeps only if it is escaped.
+    const name = /^\d+ +\S/.test(input.value.trim()) ? input.value.trimStart() : input.value.trim();
+    location.hash = name.replace(/[%\s]/g, encodeURIComponent);
     startAfresh();
   };
   const startAfresh = () => {
@@ -130,8 +132,8 @@ async function transfer(id) {
   const ticket = tickets.has(id) ? `?ticket=${tickets.get(id)}` : "";
   const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
   if (found.kind === "hold") return hold(id);
-  // A payee has an event, and can refund, only once it has been paid.
-  const walletsOf = ({ status, to }) => (status === "tentative" ? [] : [found.from, status === "completed" && to]);
+  // A payee has an event, and can refund, only once it has been paid. An issue belongs to its payee.
+  const walletsOf = ({ status, to }) => (status === "tentative" ? [] : [found.from ?? found.to, status === "completed" && to]);
   const { events, gap } = await eventsSince(partsOf(found).flatMap(walletsOf), (wallet, seen) =>
     partsOf(found).every((part) => !walletsOf(part).includes(wallet) || seen.some((each) => begins(each, part, wallet))));
   const steps = timeline(found, events);
