@@ -1,4 +1,4 @@
-# Bug 673: a later row spent what a refused row needed
+# Bug 673: a later row spent what a refused row needed (partly open)
 
 **Found by** an independent tester of the clients (a model), and by one of the core (a model) with connections that were reset.
 
@@ -11,3 +11,5 @@
 **Test.** `no_later_row_spends_what_a_refused_row_needs`.
 
 **What is unchanged.** Rows whose fundings are all decided go together. If one is refused and keeps no place, a later one can pass it, which matters only if the payer cannot pay both.
+
+**Still open.** After a reset connection, the client resends a payment that gets `funds_pending`, and tells nobody. If that payment was only waiting behind another, it has lost its place. The tester's two runs with resets had 16 and 4 such rows before the fix, and 1 and 0 after it. To pass the refusal on would turn waits through a failover into 503s, and the caller's own resend would be rejected just the same. The leader would have to keep that place, which needs a flag in the request. `a_payment_that_is_put_off_in_doubt_is_not_passed_unseen` is expected to fail.

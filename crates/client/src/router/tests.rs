@@ -382,6 +382,24 @@ fn a_trial_that_fails_in_doubt_is_left_to_its_caller_whose_next_order_is_in_doub
     assert_eq!(stage.told(), ["failed", "completed"]);
 }
 
+/// What is left of bug 673. The first payment has lost its place in its wallet's line, and nobody is told.
+#[test]
+#[should_panic(expected = "it is resent behind a later payment")]
+fn a_payment_that_is_put_off_in_doubt_is_not_passed_unseen() {
+    let mut stage = Stage::new(10);
+    stage.pay(1, Tier::Safe);
+    let sent = stage.only_sent();
+    stage.respond(&sent, Err(Refusal::Undecided));
+    stage.wait(10);
+    let first = stage.only_sent();
+    stage.pay(2, Tier::Safe);
+    let second = stage.only_sent();
+    stage.respond(&first, Err(Refusal::FundsPending(None)));
+    stage.answer(&second, Status::Completed);
+    stage.wait(10);
+    assert!(stage.sent.is_empty(), "it is resent behind a later payment");
+}
+
 #[test]
 fn with_no_leader_the_deadline_is_kept_and_the_effect_unknown() {
     let mut stage = Stage::new(10);
