@@ -149,11 +149,11 @@ stories! {
     nor_is_that_row_rejected_if_the_earlier_one_takes_its_money_once_its_own_is_on_its_way: "
         fund alice 100; fund bob 1; fund carol 1; fund dave 100
         pay bob carol 60 safe as first trial      => refused, FundsPending
-        stall alice towards bob for 60ms
+        stall alice towards bob for 100ms
         pay alice bob 60 fast                     => debited
         send bob carol 60 safe as second
-        wait 50ms
-        stall dave towards bob for 100ms
+        wait 20ms
+        stall dave towards bob for 120ms
         pay dave bob 60 fast                      => debited
         pay bob carol 60 safe as first            => completed
         status bob:second                         => completed

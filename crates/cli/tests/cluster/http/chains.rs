@@ -295,6 +295,10 @@ async fn no_later_row_spends_what_a_refused_row_needs() {
     let mut filler = row("filler", buyer, supplier, 1);
     filler["tier"] = json!("fast");
     until(async || send_batch(&http, &[filler.clone()]).await, |it| it == &["debited"]).await;
+    // Until that shard counts as absent, a row would wait for the window, and keep its place.
+    let overdraft =
+        async || http.post("/v1/transfers/batch", json!([row("k", till, poor, 1)])).await.ok();
+    until(overdraft, |it| it["results"][0]["shard"] == 1).await;
 
     let mut rows = vec![row("sale", buyer, poor, 100)];
     for shop in [poor, rich] {
