@@ -139,7 +139,7 @@ pub(crate) struct Assets {
     pub are_in_use: bool,
     /// Issued less redeemed here, for each of which that is not zero.
     pub issued: BTreeMap<Asset, i128>,
-    /// The amounts above zero that the last doubling has left in `issued`, if it came at version 20 or later.
+    /// The amounts above zero that the last doubling has left in `issued`, or that were there when version 20 followed it.
     /// A doubling shares them out evenly, whichever half has the wallets that will redeem them.
     pub inherited: BTreeMap<Asset, i128>,
 }

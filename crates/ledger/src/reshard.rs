@@ -212,10 +212,15 @@ impl Books {
         self.count_credit_as_issued(-1);
         // One half may reach version 20 in the pause and the other not, so this must change no supply.
         if self.version() >= VERSION_20 {
-            let Assets { issued, inherited, .. } = &mut self.front.assets;
-            inherited.clone_from(issued);
-            inherited.retain(|_, amount| *amount > 0);
+            self.take_supply_as_inherited();
         }
+    }
+
+    /// Starts its count for `assets_max` from zero.
+    pub(crate) fn take_supply_as_inherited(&mut self) {
+        let Assets { issued, inherited, .. } = &mut self.front.assets;
+        inherited.clone_from(issued);
+        inherited.retain(|_, amount| *amount > 0);
     }
 
     fn count_credit_as_issued(&mut self, sign: i128) {

@@ -112,6 +112,10 @@ impl Books {
         if self.version() < VERSION_20 && to.active >= VERSION_20 {
             self.front.last_event_of_19 = self.last_event();
             self.recall_ancestor();
+            // An earlier doubling has left no record of the shares, so all of the supply may be one.
+            if !self.forks().is_empty() {
+                self.take_supply_as_inherited();
+            }
         }
         let Stage { accepted, active } = &mut self.front.stage;
         (*accepted, *active) = (to.accepted.max(*accepted), to.active.max(*active));

@@ -119,6 +119,18 @@ fn from_version_20_a_half_is_not_issuing_what_it_has_only_inherited() {
     assert!(new.0.is_issuing(euro));
 }
 
+/// Bug 540.
+#[test]
+fn an_upgrade_to_version_20_frees_the_places_that_an_earlier_doubling_has_taken() {
+    let euro = "EUR".parse().unwrap();
+    let issue = Transfer::new("10:a".parse().unwrap(), Kind::Issue, Amount(101)).with_asset(euro);
+    let mut whole = Shard::new(0);
+    whole.run([Op::OpenAs(vec![wallet(10)], euro), Op::Post(issue, Acceptance::Durable), pause(1)]);
+    let mut both = [whole.half(0), whole];
+    both.iter_mut().for_each(|it| it.run([Op::Upgrade(Stage::at(VERSION_20))]));
+    assert_eq!(both.map(|it| it.0.is_issuing(euro)), [false, true]);
+}
+
 #[test]
 fn channels_go_on_although_a_return_was_not_settled() {
     let [mut even, mut odd] = [0, 1].map(Shard::new);
