@@ -53,6 +53,11 @@ pub(crate) trait Files: Send + Sync {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Makes both times of a file that begins with a zero those of a write, durably. A [sync](File::sync) leaves them out.
+    fn renew_times(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Removes a file, if there is one.
     fn remove(&self, name: &str) -> io::Result<()>;
 

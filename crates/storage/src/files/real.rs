@@ -176,6 +176,12 @@ impl Files for RealFiles {
         fs::File::open(self.path.join(to))?.sync_all()
     }
 
+    fn renew_times(&self, name: &str) -> io::Result<()> {
+        let file = fs::File::options().write(true).open(self.path.join(name))?;
+        file.write_all_at(&[0], 0)?;
+        file.sync_all()
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         unless_absent(disposal::remove_file(self.path.join(name))).map(drop)
     }

@@ -88,6 +88,8 @@ impl Segment {
             files.rename(&spare, &name)?;
             files.sync_names()?;
         }
+        // A renaming, also in an earlier start, has made it look backdated. A power cut can undo the times of its frames.
+        files.renew_times(&name)?;
         files.open(&segment_name(number + 1))?;
         files.sync_names()?;
         Ok(Self { number, file, bytes, length: bytes, stamp: files.stamp(&name)? })

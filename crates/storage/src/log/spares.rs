@@ -110,6 +110,21 @@ mod tests {
         assert!(!is_reused(3, BYTES, |_| ()) && !is_reused(4, BYTES / 2, |_| ()));
     }
 
+    /// Bug 656.
+    #[test]
+    fn a_recycled_segment_was_last_changed_by_a_write() {
+        let dir = tempfile::tempdir().unwrap();
+        let (files, spares) = (RealFiles::lock(dir.path()).unwrap(), Spares::default());
+        for number in 1..10 {
+            let Segment { stamp, .. } =
+                Segment::prepare(&files, &spares, number, BYTES, Pace::default()).unwrap();
+            let written = fs::metadata(dir.path().join(segment_name(number))).unwrap().modified();
+            let written = written.unwrap().duration_since(std::time::UNIX_EPOCH).unwrap();
+            assert!(stamp.changed_ns - (written.as_nanos() as i128) < 500_000);
+            spares.retire(&files, number, 4).unwrap();
+        }
+    }
+
     #[test]
     fn nor_in_place_of_a_last_file_that_a_copy_links_to() {
         let link = |it: &std::path::Path| {
