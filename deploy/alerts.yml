@@ -122,7 +122,9 @@ groups:
         annotations: {summary: "One {{ $labels.tier }} transfer in a hundred takes over 250 ms"}
 
       - alert: TollgateWalletsNearLimit
-        expr: max by (shard) (tollgate_wallets) > 0.8 * scalar(min(tollgate_wallets_max))
+        expr: >-
+          max by (shard) (tollgate_wallets) > 0.8 * scalar(min(tollgate_wallets_max))
+          or max by (shard) (tollgate_budget_used) > 0.8
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.shard }} will soon refuse new wallets"}
 

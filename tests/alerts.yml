@@ -106,6 +106,7 @@ tests:
       - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="1.0"}', values: 0+100x50}
       - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="+Inf"}', values: 0+100x50}
       - {series: 'tollgate_wallets{shard="1",seat="0"}', values: 790x20 810x30}
+      - {series: 'tollgate_budget_used{shard="0",seat="0"}', values: 0.79x20 0.81x30}
       - {series: tollgate_wallets_max, values: 1000x50}
       # These come within 60 and 180 days of their ends after half an hour.
       - {series: 'tollgate_certificate_expiry_timestamp_seconds{kind="machine"}', values: 5185800x50}
@@ -134,6 +135,7 @@ tests:
           - {value: 1, labels: '{alertname="TollgateTransfersReverted"}'}
           - {value: 1, labels: '{alertname="TollgateExposureCapped",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateSlow"}'}
+          - {value: 1, labels: '{alertname="TollgateWalletsNearLimit",shard="0"}'}
           - {value: 1, labels: '{alertname="TollgateWalletsNearLimit",shard="1"}'}
           - {value: 3, labels: '{alertname="TollgateCertificateExpiring"}'}
           - {value: 1, labels: '{alertname="TollgateCertificateAboutToExpire"}'}

@@ -72,7 +72,7 @@ pub(crate) struct Dialer {
     /// Where that file is in memory. To read this writes to no cache line that threads share.
     address: AtomicUsize,
     pub forks: KnownForks,
-    ca: Option<CaFile>,
+    pub ca: Option<CaFile>,
     /// Signalled while a shard answers at none of its addresses.
     pub lost: watch::Sender<()>,
     pub sightings: Sightings,

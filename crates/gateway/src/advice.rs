@@ -11,11 +11,12 @@ use crate::{
 
 /// The most serious comes first, and a cause before its effects.
 pub fn advise(cluster: &Cluster, survey: &Survey, status: &ClusterStatus) -> Vec<Advice> {
-    let outage = Outage::find(cluster, None, |node| presence(status, node));
+    let outage = Outage::find(cluster, None, |node| presence(survey, status, node));
     let first = [unbalanced(status), halted(status), outage.as_ref().and_then(missing)];
-    let troubles = troubles(status, outage.as_ref());
+    let troubles = troubles(survey, status, outage.as_ref());
     let mut all = Vec::from_iter(first.into_iter().flatten().chain(troubles).chain(links(status)));
     all.extend(paused(survey, status));
+    all.extend(crate::capacity::advice(survey));
     all.sort_by_key(|it| (it.severity, !matches!(&*it.code, "machine_missing" | "unreachable")));
     all
 }
@@ -83,15 +84,24 @@ fn missing(outage: &Outage) -> Option<Advice> {
     Advice::new(Severity::Impaired, "machine_missing", [finding], remedy)
 }
 
-fn presence(status: &ClusterStatus, node: Node) -> Presence {
+fn presence(survey: &Survey, status: &ClusterStatus, node: Node) -> Presence {
     let shard = &status.shards[usize::from(node.shard)];
     let replica = &shard.replicas[usize::from(node.seat)];
     match replica.trouble.as_ref().map(|trouble| &*trouble.code) {
+        _ if is_starting(survey, replica) => Presence::Starting,
         code if !replica.up && code != Some("refused") => Presence::Down,
         _ if shard.leader.is_some() => Presence::Led,
         Some("strict") => Presence::Waiting,
         _ => Presence::Leaderless,
     }
+}
+
+fn is_starting(survey: &Survey, replica: &Replica) -> bool {
+    !replica.up && survey.running.contains_key(&replica.machine)
+}
+
+fn has_code(replica: &Replica, code: &str) -> bool {
+    replica.trouble.as_ref().is_some_and(|it| it.code == code)
 }
 
 type Seat<'a> = (&'a Shard, &'a Replica);
@@ -100,13 +110,27 @@ fn seats(status: &ClusterStatus) -> impl Iterator<Item = Seat<'_>> {
     status.shards.iter().flat_map(|shard| shard.replicas.iter().map(move |it| (shard, it)))
 }
 
-/// One piece of advice for each kind of trouble that replicas have, unless the `outage` explains it.
-fn troubles(status: &ClusterStatus, outage: Option<&Outage>) -> Vec<Advice> {
+/// One piece of advice for each kind of trouble that replicas have, unless the `outage` explains it, or a
+/// machine that is still starting. Their remedies are milder.
+fn troubles(survey: &Survey, status: &ClusterStatus, outage: Option<&Outage>) -> Vec<Advice> {
     let mut kinds = BTreeMap::<_, BTreeMap<_, Vec<Seat>>>::new();
+    let awaits_start = |shard: &Shard| {
+        let mut down = shard.replicas.iter().filter(|it| !it.up).peekable();
+        shard.leader.is_none() && down.peek().is_some() && down.all(|it| is_starting(survey, it))
+    };
+    let is_any_starting = status.shards.iter().any(awaits_start);
     for (shard, replica) in seats(status) {
         let Some(it) = &replica.trouble else { continue };
-        let is_waiting = matches!(&*it.code, "strict" | "awaits_shards" | "no_leader");
-        if outage.is_none_or(|it| !is_waiting && !it.missing.contains(&replica.machine)) {
+        let sound = shard.replicas.iter().filter(|it| has_code(it, "strict"));
+        let is_explained = match &*it.code {
+            "strict" | "no_leader" => outage.is_some() || awaits_start(shard),
+            "awaits_shards" => outage.is_some() || is_any_starting,
+            "doubted_disk" => {
+                awaits_start(shard) || outage.is_some() && 2 * sound.count() > shard.replicas.len()
+            }
+            _ => false,
+        };
+        if !is_explained && outage.is_none_or(|it| !it.missing.contains(&replica.machine)) {
             let reasons = kinds.entry((&it.code, &it.remedy)).or_default();
             reasons.entry(&it.reason).or_default().push((shard, replica));
         }

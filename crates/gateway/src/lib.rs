@@ -19,6 +19,7 @@ pub mod api;
 mod batch;
 mod bearer;
 mod budget;
+mod capacity;
 mod certificates;
 mod cluster_json;
 mod connections;
@@ -57,6 +58,7 @@ mod routes;
 #[path = "../../client/tests/scripted/mod.rs"]
 mod scripted;
 mod selection;
+mod silence;
 mod state;
 mod submission;
 mod survey;

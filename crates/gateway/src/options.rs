@@ -22,6 +22,8 @@ pub struct Options {
     /// The machine that it runs on: whose certificate it shows, and whose replicas its metrics
     /// tell of. With none, the first machine's certificate and every replica.
     pub machine: Option<String>,
+    /// The folder of that machine's replicas. A server cannot tell of a full disk, since it stops.
+    pub data: Option<PathBuf>,
     /// The folder of certificates, for a cluster with TLS.
     pub secrets: Option<PathBuf>,
     /// A certificate from outside the cluster, for the callers that ask for one of its names.

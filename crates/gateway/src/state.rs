@@ -50,6 +50,7 @@ pub struct Shared {
     /// Whether the cluster has no tokens.
     pub is_open: bool,
     pub is_dev: bool,
+    pub disk: crate::silence::OwnDisk,
     pub certificates: Option<Certificates>,
     pub everywhere: Surveyor,
     pub nearby: Surveyor,
@@ -84,6 +85,7 @@ impl Shared {
         Ok(Self {
             is_open: cluster.root_token_hash.is_none(),
             is_dev: cluster.dev,
+            disk: crate::silence::OwnDisk::watch(options.data)?,
             client: Client::new(cluster, client_options)?.searching(None),
             certificates,
             everywhere: Surveyor::new(for_surveys.clone(), None),

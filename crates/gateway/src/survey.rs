@@ -17,7 +17,7 @@ use std::{
 };
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
@@ -30,6 +30,7 @@ use tollgate_wire::{
 
 use crate::{
     api::{Checkpoint, Code, Problem},
+    silence::{self, Liveness},
     tokens,
 };
 
@@ -37,6 +38,8 @@ use crate::{
 const FRESH: Duration = Duration::from_millis(400);
 /// A replica that takes longer counts as down.
 pub const REPLICA_WAIT: Duration = Duration::from_secs(1);
+/// The gateway beside a replica that takes this long is asked meanwhile, so that a dead machine costs only one wait.
+const LOOK_AFTER: Duration = Duration::from_millis(200);
 /// How many replicas are asked at once to check a token when a leader will not.
 const TOKEN_CHECKERS: usize = 8;
 /// The time over which the others are asked too, until one gives a verdict.
@@ -53,6 +56,8 @@ pub struct Survey {
     pub replicas: BTreeMap<Node, Option<Box<ReplicaStatus>>>,
     /// Those that run, but would not answer this caller.
     pub refused: BTreeSet<Node>,
+    /// The machines whose gateways answer, among those with a replica that does not.
+    pub running: BTreeMap<String, Liveness>,
     /// The latest checkpoint summed, if it falls to this survey to tell it.
     pub checkpoint: Option<Checkpoint>,
     /// The number of a later checkpoint, which no token that has asked so far may add up.
@@ -203,7 +208,23 @@ impl Surveyor {
             self.machine.is_none()
                 || self.machine.as_ref() == cluster.placement(node).map(|place| &place.machine)
         };
-        let ask = async |node| (node, direct.ask_node(node, Request::Status).await);
+        // Each is made only if somebody awaits it.
+        let machines = cluster.machines.iter().filter(|_| self.machine.is_none());
+        let looks =
+            machines.map(|it| (&*it.name, silence::look_at_machine(direct, &it.name).shared()));
+        let looks = BTreeMap::from_iter(looks);
+        let ask = async |node| {
+            let look = async || looks.get(&*cluster.placement(node)?.machine)?.clone().await;
+            let early = sleep(LOOK_AFTER).then(|()| look()).then(|_| std::future::pending());
+            let reply = tokio::select! {
+                reply = direct.ask_node(node, Request::Status) => reply,
+                never = early => never,
+            };
+            if reply.as_ref().is_err_and(|it| it.refusal().is_none()) {
+                look().await;
+            }
+            (node, reply)
+        };
         // For the next survey: a replica that has moved here is this machine's to report.
         let (refresher, node) = (caller.clone(), self.take_turn(&cluster));
         tokio::spawn(async move { refresher.refresh_cluster(node).await });
@@ -220,6 +241,9 @@ impl Surveyor {
                 Ok(_) | Err(_) => {}
             }
         }
+        let running =
+            looks.into_iter().filter_map(|(name, it)| Some((name.into(), it.peek()?.clone()?)));
+        let running = running.collect();
         caller.learn_cluster(&direct.cluster());
         let finished = clock::now();
         let mut survey = Survey {
@@ -227,6 +251,7 @@ impl Surveyor {
             at_ms,
             replicas,
             refused,
+            running,
             checkpoint: None,
             unsummed: None,
             finished,
@@ -279,6 +304,7 @@ pub fn idle_follower() -> ReplicaStatus {
         diverged: false,
         keeps_mark: true,
         is_disk_full: false,
+        vacant: Vec::new(),
         room: None,
         is_reconciled: true,
         resharding: None,
@@ -319,6 +345,7 @@ mod tests {
             at_ms: 0,
             replicas,
             refused: BTreeSet::new(),
+            running: BTreeMap::new(),
             checkpoint: None,
             unsummed: None,
             finished,

@@ -35,7 +35,14 @@ pub(crate) async fn watch(launch: &Launch, client: &Client) {
         if !(std::mem::replace(&mut was_missing, is_missing) && is_missing) {
             continue;
         }
-        let seen = look_at(client, cluster.nodes()).await;
+        let mut seen = look_at(client, cluster.nodes()).await;
+        let runs =
+            async |it| client.ask_gateway_of(it, "/healthz").await.is_ok().then_some(&it.name);
+        for name in join_all(cluster.machines.iter().map(runs)).await.into_iter().flatten() {
+            let down =
+                seen.iter_mut().filter(|it| *it.1 == Presence::Down && cluster.is_on(*it.0, name));
+            down.for_each(|(_, it)| *it = Presence::Starting);
+        }
         let outage = Outage::find(&cluster, Some(&launch.machine), |node| seen[&node]);
         // This machine looks missing too while it loads its books.
         let is_news = |it: &Outage| it.missing != told && !it.missing.contains(&launch.machine);

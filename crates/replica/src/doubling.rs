@@ -428,7 +428,7 @@ impl Doubling {
             fitness.is_starting_or_stopping || awaits_halving(own.cluster(), own.books);
         // Its server's check comes second, since it begins to keep books in memory.
         Poll::Ready(Some(if !fitness.has_memory {
-            "is on a server that cannot hold its wallets twice; raise its --memory".into()
+            "is on a server that cannot hold its wallets twice; first add machines with `tollgate expand`, or raise its --memory".into()
         } else if let Some(obstacle) =
             ready!(self.check.as_ref().map_or(Poll::Ready(None), |check| check(port)))
         {

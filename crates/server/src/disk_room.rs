@@ -26,9 +26,6 @@ const NEWS_BYTES: u64 = 1 << 20;
 /// Measuring the folders is followed by a rest that is so many times as long, up to a limit.
 const REST_PER_MEASURING: u32 = 200;
 const REST_MAX: Duration = Duration::from_secs(30);
-/// A write that fails gives some room back, so a full volume need not be at zero.
-const ROOM_BYTES_MIN: u64 = 16 << 20;
-const ROOM_FILES_MIN: u64 = 64;
 
 /// What was last seen of the volume.
 #[derive(Clone)]
@@ -48,8 +45,7 @@ struct Sizes {
 
 impl Reading {
     pub fn is_full(&self) -> bool {
-        let Volume { free_bytes, bytes, free_files, files } = self.volume;
-        free_bytes < ROOM_BYTES_MIN.min(bytes / 100) || free_files < ROOM_FILES_MIN.min(files / 100)
+        self.volume.is_full()
     }
 
     /// None if the file system does not tell its size.

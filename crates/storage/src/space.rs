@@ -22,6 +22,9 @@ pub(crate) const DROPPED: &str = "dropped";
 pub(crate) const LINKED_ARCHIVE: &str = "archive.linked";
 /// The size of a folder with more files than this is estimated from so many.
 const SAMPLE_FILES: usize = 512;
+/// A write that fails gives some room back, so a full volume need not be at zero.
+const ROOM_BYTES_MIN: u64 = 16 << 20;
+const ROOM_FILES_MIN: u64 = 64;
 
 /// The size of a volume.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +45,12 @@ impl Volume {
         let it = rustix::fs::statvfs(path)?;
         let [free_bytes, bytes] = [it.f_bavail, it.f_blocks].map(|n| n.saturating_mul(it.f_frsize));
         Ok(Self { free_bytes, bytes, free_files: it.f_favail, files: it.f_files })
+    }
+
+    /// Whether it has next to no room for bytes, or for files.
+    pub fn is_full(self) -> bool {
+        let Self { free_bytes, bytes, free_files, files } = self;
+        free_bytes < ROOM_BYTES_MIN.min(bytes / 100) || free_files < ROOM_FILES_MIN.min(files / 100)
     }
 }
 

@@ -9,6 +9,8 @@ use crate::{Cluster, Node};
 pub enum Presence {
     /// It does not answer.
     Down,
+    /// It does not answer, but its machine runs.
+    Starting,
     /// It waits to rejoin.
     Waiting,
     /// It has rejoined, and knows of no leader that serves.
@@ -48,6 +50,7 @@ impl Outage {
                 && !down.iter().any(|name| up.contains(name))
                 && !waiting.is_empty()
                 && machines(Presence::Led).is_empty()
+                && machines(Presence::Starting).is_empty()
             {
                 missing.extend(down.into_iter().map(String::from));
                 stuck.push(waiting);

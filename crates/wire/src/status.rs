@@ -57,6 +57,9 @@ pub struct ReplicaStatus {
     /// Whether its volume has no room, whatever other trouble it has.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// The seats of its shard whose machines were declared lost, and have not returned.
+    #[serde(default)]
+    pub vacant: Vec<Seat>,
     /// What it takes of its server's disk and memory, and what those have left.
     #[serde(default)]
     pub room: Option<crate::RoomStatus>,

@@ -147,7 +147,8 @@ impl Trouble {
     pub fn remedy(&self) -> &'static str {
         match self {
             Self::Unreachable => {
-                "Check that its machine is up and runs `tollgate up`, and read its log there."
+                "Check that its machine is up and runs `tollgate up`, and read its log there. If it is \
+                 gone for good, give its seats to others with `tollgate replace`."
             }
             Self::DiskFull => {
                 "Make room, but never by deleting the log or the files of a replica that is in use."
@@ -161,7 +162,10 @@ impl Trouble {
                  neither, keep this disk, and see \"A disk from before a doubling\" in docs/disks.md."
             }
             Self::Refused => "Ask with the root token, which even an empty replica knows.",
-            Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
+            Self::NoMajority { .. } => {
+                "Start the silent replicas, or repair the network to them. If they are running at other \
+                 addresses, restart this machine with the latest cluster file."
+            }
             Self::Grace { .. } | Self::CatchingUp => "Wait. It rejoins by itself.",
             Self::SeekingHistory => {
                 "Wait while other replicas of its machine are copying. If none is, bring back the \
@@ -188,7 +192,13 @@ impl Trouble {
                  this shard's machines serves all the same, with the channel halted and money created \
                  or lost."
             }
-            Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
+            Self::DoubtedDisk { .. } => {
+                "Bring the silent replicas back. If their machine is gone for good, run `tollgate \
+                 lost MACHINE --dir DIR` on this one. Only if that is refused, the last resort is \
+                 `tollgate trust-disk`. That loses any commit which only they held, so money can be \
+                 spent twice."
+            }
+            Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, the last resort is \
                  `tollgate trust-disk` on its machine. That loses any commit which only they held, \
                  so money can be spent twice."

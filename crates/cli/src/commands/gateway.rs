@@ -46,6 +46,9 @@ pub struct Args {
     #[arg(long, env = "TOLLGATE_GATEWAY_THREADS", default_value_t = usual_threads())]
     #[arg(hide_default_value = true, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
+    /// The folder of this machine's replicas, whose volume it watches
+    #[arg(long, hide = true)]
+    data: Option<PathBuf>,
     /// Where a dev cluster's supervisor takes faults
     #[arg(long, hide = true)]
     dev_control: Option<SocketAddr>,
@@ -108,6 +111,7 @@ pub async fn run(args: Args) -> Result<Exit> {
         cluster,
         watch: Some(args.cluster),
         machine,
+        data: args.data,
         listen,
         connections_max,
         secrets,

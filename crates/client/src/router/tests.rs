@@ -563,6 +563,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             diverged: false,
             keeps_mark: true,
             is_disk_full: false,
+            vacant: Vec::new(),
             room: None,
             is_reconciled: true,
             leader,

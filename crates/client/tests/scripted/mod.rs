@@ -103,6 +103,7 @@ pub fn status(leader: LeaderStatus) -> ReplicaStatus {
         diverged: false,
         keeps_mark: true,
         is_disk_full: false,
+        vacant: Vec::new(),
         room: None,
         is_reconciled: true,
         leader: Some(leader),

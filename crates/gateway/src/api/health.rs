@@ -12,7 +12,7 @@ pub struct Advice {
     /// How much it matters.
     pub severity: Severity,
     /// A stable name: that of a replica's trouble, `unbalanced`, `channel_halted`, `machine_missing`,
-    /// `link_down`, `paused`, `gateway_not_ready` or `rotation_due`.
+    /// `link_down`, `paused`, `memory_budget`, `wallet_limit`, `gateway_not_ready` or `rotation_due`.
     pub code: String,
     /// What is wrong. There is at least one.
     pub findings: Vec<Finding>,

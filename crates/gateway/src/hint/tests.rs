@@ -56,6 +56,7 @@ async fn gateway(leader: &watch::Sender<u8>) -> Gateway {
         no_gateways: Default::default(),
         insecure: false,
         dev_control: None,
+        data: None,
     };
     let shared = Shared::new(options, 10).unwrap();
     Gateway::new(shared.client.clone(), shared.into())

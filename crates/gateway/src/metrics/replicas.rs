@@ -13,7 +13,7 @@ use tollgate_wire::{
 };
 
 use super::bounds_s;
-use crate::survey::Survey;
+use crate::{capacity, survey::Survey};
 
 /// A metric's name and help, and how to read it from a `T`.
 type Table<T, V> = &'static [(&'static str, &'static str, fn(&T) -> V)];
@@ -157,6 +157,14 @@ impl Relay {
         for status in self.survey.up() {
             let is_away = status.leader.is_some() && self.cluster.is_away(status.node);
             metric.encode_family(&labels(status.node))?.encode_gauge(&u32::from(is_away))?;
+        }
+        let help = "The part of its server's memory budget for books that is filled. At 1 its shard refuses new wallets";
+        let (mut metric, used) =
+            (gauge(out, "budget_used", help)?, capacity::budgets_used(&self.survey));
+        for node in self.survey.up().map(|it| it.node) {
+            if let Some(used) = capacity::machine(&self.survey, node).and_then(|it| used.get(it)) {
+                metric.encode_family(&labels(node))?.encode_gauge(used)?;
+            }
         }
         self.encode_part(out, LEADER_GAUGES, |status| status.leader.as_ref())?;
         self.encode_part(out, STORE_GAUGES, |status| status.store.as_ref())

@@ -364,6 +364,7 @@ impl<A: Archive> Replica<A> {
                 || self.consensus.recovering() == Some(Recovering::Diverged),
             keeps_mark: self.keeps_mark,
             is_disk_full: self.is_disk_full,
+            vacant: self.consensus.vacant_seats().collect(),
             room: self.copy_room.disk.map(|disk| RoomStatus {
                 disk,
                 size_in_wallets: books.size_in_wallets(),

@@ -367,6 +367,7 @@ async fn answers_that_are_left_unread_do_not_keep_a_large_cluster_file_from_othe
         no_gateways: Default::default(),
         insecure: false,
         dev_control: None,
+        data: None,
     };
     tokio::spawn(async { tollgate_gateway::run(options, pending::<()>()).await.unwrap() });
     let tls = tls(&dev).unwrap();

@@ -68,6 +68,11 @@ impl Consensus {
         self.check_loss(seats).map(|()| self.vacate(seats))
     }
 
+    /// The peers' seats that have been vacated, and not claimed since.
+    pub fn vacant_seats(&self) -> impl Iterator<Item = Seat> {
+        self.config.peers().filter(|&seat| self.roster.is_vacant(seat))
+    }
+
     /// Whether it waits for reports from its peers, and so may come to vacate a seat.
     pub fn may_vacate(&self) -> bool {
         self.config.strict && self.recovery.rejoin.seeks_floor() && !self.roster.is_lost()
