@@ -749,8 +749,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [562](bugs/bug-562-gateway-keeps-a-stuck-connection.md) | A gateway kept a stuck connection |
 | [563](bugs/bug-563-bytes-read-twice-under-gvisor.md) | Servers read bytes twice under gVisor |
 | [564](bugs/bug-564-sound-payrolls-refused.md) | Sound payrolls were refused |
-| [565](bugs/bug-565-no-alert-at-the-memory-budget.md) | No alert fires when the memory budget refuses wallets (open) |
-| [566](bugs/bug-566-wrong-advice.md) | Some advice is wrong, or too drastic (open) |
+| [565](bugs/bug-565-no-alert-at-the-memory-budget.md) | No alert fires when the memory budget refuses wallets |
+| [566](bugs/bug-566-wrong-advice.md) | Some advice is wrong, or too drastic |
 | [567](bugs/bug-567-largest-window-drains-slowly.md) | Escrow took 17 s to resolve with the largest `window` |
 | [568](bugs/bug-568-two-moves-empty-a-home.md) | Two `replace` commands emptied a home, and both said "Done." |
 | [569](bugs/bug-569-warnings-about-spares.md) | A few lost packets caused a minute of warnings |
@@ -828,6 +828,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [648](bugs/bug-648-no-effect-with-a-hold.md) | A payroll that had left a hold claimed to have had no effect |
 | [649](bugs/bug-649-currency-of-two-words.md) | `1,200 US dollars` was paid as 1 |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
+| [656](bugs/bug-656-recycled-segment-looked-backdated.md) | A recycled segment could look backdated after a power cut |
 | [660](bugs/bug-660-no-route-within-a-shard.md) | Two replicas with no route within their shard stopped every shard after a power cut |
 | [661](bugs/bug-661-receipt-in-an-asset-was-not-found.md) | An unapplied payment in an asset held up a rebooted shard |
 | [662](bugs/bug-662-skip-undid-a-reconciliation.md) | A replica that skipped made its shard reconcile again |

@@ -18,6 +18,6 @@ A run of twelve commands with an old cluster file found one more: `recover` said
 
 **What was rejected.** The supply could be shared out by each half's balances. But money is often redeemed by another wallet than the one that holds it during the doubling, and the pause would have to read every wallet. Worse, one half can reach version 20 in the pause while the other does not, and two rules for sharing would no longer add up.
 
-**Tests.** `test_the_log_counts_the_shards_of_today_with_a_file_from_before_a_doubling`, `test_an_asset_that_is_redeemed_after_a_doubling_counts_on_neither_half`, `from_version_20_a_half_is_not_issuing_what_it_has_only_inherited` and `test_a_tentative_answer_names_the_shard_that_its_term_belongs_to`.
+**Tests.** `test_the_log_counts_the_shards_of_today_with_a_file_from_before_a_doubling`, `test_an_asset_that_is_redeemed_after_a_doubling_counts_on_neither_half`, `from_version_20_a_half_is_not_issuing_what_it_has_only_inherited`, `an_upgrade_to_version_20_frees_the_places_that_an_earlier_doubling_has_taken` and `test_a_tentative_answer_names_the_shard_that_its_term_belongs_to`.
 
-**Cost.** The books have a new section. A doubling frees the places of live assets too, so each half can issue `assets_max` more. A doubling before version 20 keeps its old effect until the next one, so raise `assets_max` on such a cluster if you must. A `tentative` answer is about 11 bytes longer.
+**Cost.** The books have a new section. A doubling frees the places of live assets too, so each half can issue `assets_max` more. A doubling before version 20 has left no record, so the upgrade counts all of a half's supply as inherited, which frees those places once more. A `tentative` answer is about 11 bytes longer.

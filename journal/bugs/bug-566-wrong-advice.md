@@ -1,16 +1,21 @@
-# Bug 566: some advice is wrong, or too drastic (open)
+# Bug 566: some advice was wrong, or too drastic
 
-**Found by** an independent tester (a model).
+**Found by** independent testers (models).
 
-**How it shows.**
+**Cause.** Most of this advice went by whether a replica answers. One that is loading, has a full disk or was declared lost is as silent as one that has crashed.
 
-- `lost` is offered for a machine that is running and still loading its wallets.
-- `trust-disk` is offered where `lost` is enough.
-- After `lost`, the status says to start that machine, and not to replace it.
-- A full disk shows as "does not answer".
-- A `reshard` that lacks memory does not say to `expand` first.
-- The runbook's way to stop money leaves out `redeem` tokens.
+| how it showed | fix |
+|---|---|
+| `lost` was offered for a machine that was still loading its wallets | The status and `up` ask that machine's gateway. If it answers, they say to wait |
+| A server that had stopped on a full disk showed as "does not answer" | The gateway watches its machine's volume, and tells in `/healthz` |
+| `trust-disk` was offered where `lost` is enough | A doubted disk gets no advice of its own if `lost` would do, and its remedy names `lost` first |
+| After `lost`, the status said to start that machine | Replicas report vacant seats, and the status says to `replace` it |
+| A wiped machine with old addresses was told to start replicas that ran | Its log names the cluster file too, and the status says that they are running |
+| A `reshard` that lacked memory did not say to `expand` first | It does |
+| The runbook's way to stop money left out `redeem` tokens | It names those, and `force` |
 
-**Cause.** Most of this advice goes by whether a replica answers, as in `crates/local/src/outage.rs`. One that is loading, has a full disk or was declared lost is as silent as one that has crashed.
+**Tests.** `tests/test_advice.py`. The last two are only words, and have none.
 
-**Test.** `test_the_status_advises_replacing_a_machine_that_was_declared_lost` in `tests/test_open_bugs.py`, an expected failure. The other cases have none yet.
+**Cost.** A status makes one request to the gateway of each machine that has a slow or silent replica, and takes up to 0.2 s longer if a machine is dead. `/healthz` tells anybody that the disk is full.
+
+**What is left.** A machine that runs no gateway still looks missing while it loads.

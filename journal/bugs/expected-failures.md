@@ -35,5 +35,3 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A healthy shard refuses a move](../../docs/known-issues.md#a-healthy-shard-refuses-a-move) | no fix, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_most_others_are_away` |
 | [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_even_if_they_have_all_voted_for_the_doubling` |
 | [A promise outlasts the machine that asked for it](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 473](bug-473-two-vacancies.md) | `even_if_that_seat_has_kept_its_mark` |
-| [No alert at the memory budget](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 565](bug-565-no-alert-at-the-memory-budget.md) | `test_the_status_or_the_alert_tells_that_the_memory_budget_refuses_wallets` |
-| [Some advice is wrong](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 566](bug-566-wrong-advice.md) | `test_the_status_advises_replacing_a_machine_that_was_declared_lost` |
