@@ -122,7 +122,7 @@ A replica is reconciled if a mark or `vouch` speaks for its disk and no evidence
 
 An unreconciled replica gets no mark, so a restart does not help it. It becomes reconciled when it has a commit of a leader that may serve.
 After a reconciliation that must be a further entry, which the leader appends when the books fit, so that each disk records that the term has a commit.
-A replica may hold that entry and lose the leader before it hears of the commit. Then a commit of a later leader counts too, if the leaders in between have done no more than begin their terms. That holds [although its log has since passed the entry](bugs/bug-662-skip-undid-a-reconciliation.md), if there were none in between.
+A replica may hold that entry and lose the leader before it hears of the commit. Then a commit of a later leader counts too, if the leaders in between have done no more than begin their terms. That holds [although its log has since passed the entry](bugs/bug-662-skip-undid-a-reconciliation.md), if it has skipped only to a later entry of the same leader.
 
 Two more rules keep a leader from another history from serving unasked:
 

@@ -7,12 +7,12 @@
 **Cause.** Its one follower held the entry that had ended the reconciliation, but was cut off before it heard of the commit. Such a replica is reconciled by a later leader's commit, if no leader in between has served.
 It read that from its log. But it had fallen behind, and skipped past the entry, so it could not tell.
 
-**Fix.** The base of the log stands in for the entry, if it has the same leader. It also does if it has the present leader, and the lineage shows that one to be the very next after the entry's (`stand_in_for` in `recovery/reconciled.rs`).
+**Fix.** The base of the log stands in for the entry, if it has the same leader.
 
 **Why it is safe.** The rule needs the entry to be committed in this log, and no other leader to have served between it and the present one. A later entry of the same leader shows both up to there, since a leader's log only grows.
-So does a lineage that lists the entry's leader at that index and the present one next, since it lists every leader with a committed entry, or a gap. The entries after the base are examined as before.
+The entries after the base are examined as before.
 
-**What is left.** If a further leader lies between, and the log has passed it, the shard still asks again.
+**What is left.** If the log has skipped into a later leader's term, the replica stays unreconciled until it follows a leader that may serve. That rarely matters, since such a leader has committed without it. A check by the lineage was built for that case, and removed because no story needed it.
 
 **Test.** `a_shard_that_has_reconciled_does_not_ask_again_because_a_replica_has_skipped`.
 

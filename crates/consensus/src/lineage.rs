@@ -55,13 +55,6 @@ impl Lineage {
         position.index <= committed.index && is_listed(position) && is_listed(committed)
     }
 
-    /// Whether a log that has this lineage holds `earlier`, and its next leader is that of `later`.
-    pub fn is_next_after(&self, earlier: Position, later: Position) -> bool {
-        let (begun, rest) = self.0.split_at(self.begun_by(earlier.index));
-        begun.last().is_some_and(|start| start.has_leader_of(earlier))
-            && rest.first().is_some_and(|start| start.has_leader_of(later))
-    }
-
     /// Whether the leader of the entry at `index` has been [left out](Self::thin).
     pub fn has_gap_at(&self, index: u64) -> bool {
         self.0[..self.begun_by(index)].last().is_some_and(|start| start.nonce == GAP)

@@ -1137,24 +1137,21 @@ fn a_payment_in_an_asset_that_no_disk_knows_to_be_committed_holds_up_no_other_sh
 /// Bug 662. Seat 2 holds the entry which ended the reconciliation, and then falls so far behind that it skips.
 #[test]
 fn a_shard_that_has_reconciled_does_not_ask_again_because_a_replica_has_skipped() {
-    for handover in ["", "hand over leader of alice to seat 1; wait 500ms"] {
-        tollgate_sim::tell(&format!(
-            "
-            keep a short log
-            fund alice 100; fund bob 1
-            slow disks of alice by 20ms
-            restart shard of alice
-            wait for an entry at seat 2 of alice   # which begins the term
-            wait for an entry at seat 2 of alice; cut 0,1 of alice from 2 of alice   # which ends the reconciliation
-            slow disks of alice by 0ms; wait 100ms
-            {handover}
-            keep busy alice for 40 payments
-            stop seat 0 of alice; reconnect; separate alice from bob
-            wait 5000ms
-            redeem alice 1                 => completed
-            "
-        ));
-    }
+    tollgate_sim::tell(
+        "
+        keep a short log
+        fund alice 100; fund bob 1
+        slow disks of alice by 20ms
+        restart shard of alice
+        wait for an entry at seat 2 of alice   # which begins the term
+        wait for an entry at seat 2 of alice; cut 0,1 of alice from 2 of alice   # which ends the reconciliation
+        slow disks of alice by 0ms; wait 100ms
+        keep busy alice for 40 payments
+        stop seat 0 of alice; reconnect; separate alice from bob
+        wait 5000ms
+        redeem alice 1                 => completed
+        "
+    );
 }
 
 /// Seats 0 and 2 of Bob's shard take a credit of 80 that the next leader replaces, and seat 2 is log-only.

@@ -55,20 +55,11 @@ impl Consensus {
     pub(crate) fn note_commit_of_leader(&mut self) {
         let reached = self.node.reached();
         if let Some(entry) = self.recovery.serving_entry.take_if(|it| it.index <= reached.index) {
-            let entry = self.stand_in_for(entry, reached);
+            // If the log has passed that entry since, a later one of the same leader stands for it.
+            let base = self.node.log().base();
+            let entry = if base.has_leader_of(entry) { entry.max(base) } else { entry };
             self.recovery.is_reconciled |=
                 self.can_continue(entry) && self.have_others_only_begun(entry, reached);
-        }
-    }
-
-    /// The base of the log, if that has passed the `entry` with no other leader between than that of the `last`.
-    fn stand_in_for(&self, entry: Position, last: Position) -> Position {
-        let base = self.node.log().base();
-        let is_next = base.has_leader_of(last) && self.node.lineage.is_next_after(entry, base);
-        if base.index > entry.index && (base.has_leader_of(entry) || is_next) {
-            base
-        } else {
-            entry
         }
     }
 
