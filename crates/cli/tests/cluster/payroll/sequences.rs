@@ -36,6 +36,10 @@ const BUREAUS: u64 = 48;
 const DISASTERS: usize = 2;
 /// How many commands a bureau gives after each disaster. It gives three times as many before the first.
 const COMMANDS: usize = 12;
+/// How many runs of a bureau get random commands.
+const RUNS: usize = 4;
+/// Each further run has one row, for more than this.
+const RETRIED: u64 = 10;
 const FUNDS: u64 = 1_000_000;
 const RETENTION: Duration = Duration::from_secs(4);
 
@@ -97,7 +101,7 @@ impl Bureau {
             name: names.choose(&mut random).unwrap().parse().unwrap(),
         };
         Self {
-            runs: (0..4).map(run).collect(),
+            runs: (0..RUNS).map(run).collect(),
             random,
             payers: wallets[..3].into(),
             payees: wallets[5..].into(),
@@ -136,9 +140,8 @@ impl Bureau {
         }
     }
 
-    async fn move_ceiling(&mut self, dev: &Dev) {
+    async fn leave_room(&mut self, dev: &Dev, room: u64) {
         let payee = self.payees[0];
-        let room = if self.random.random_bool(0.5) { 0 } else { FUNDS };
         let max = dev.balance(payee).await.r#final.0 + room;
         self.story.push(format!("{payee} has room for {room}"));
         dev.client
@@ -158,7 +161,7 @@ impl Bureau {
 
     /// Mostly the run's last file, and else another's, with a few changes.
     fn file(&mut self, id: &RunId) -> Vec<Payment> {
-        let other = self.runs.choose(&mut self.random).unwrap();
+        let other = self.runs[..RUNS].choose(&mut self.random).unwrap();
         let source = if self.random.random_bool(0.25) { other } else { id };
         let mut rows = self.files.get(source).cloned().unwrap_or_default();
         rows.retain(|it| self.random.random_bool(if it.amount.0 > FUNDS { 0.4 } else { 0.95 }));
@@ -194,7 +197,7 @@ impl Bureau {
     }
 
     fn command(&mut self, by_clerk: bool) -> Run {
-        let id = self.runs.choose(&mut self.random).unwrap().clone();
+        let id = self.runs[..RUNS].choose(&mut self.random).unwrap().clone();
         let mut rows = self.file(&id);
         for row in rows.iter_mut().filter(|it| by_clerk && it.from == self.payers[2]) {
             row.from = self.payers[0];
@@ -211,12 +214,38 @@ impl Bureau {
     /// Gives one command, or two at once.
     async fn step(&mut self, dev: &Dev) {
         if self.random.random_bool(0.3) {
-            self.move_ceiling(dev).await;
+            let room = if self.random.random_bool(0.5) { 0 } else { FUNDS };
+            self.leave_room(dev, room).await;
         }
         let clerk = self.clerk.clone().filter(|_| self.random.random_bool(0.6));
         let (by_clerk, client) = (clerk.is_some(), clerk.unwrap_or_else(|| dev.client.clone()));
         let count = 1 + usize::from(self.random.random_bool(0.2));
         let given = Vec::from_iter((0..count).map(|_| self.command(by_clerk)));
+        self.give(dev, (&client, by_clerk), given).await;
+    }
+
+    /// The clerk begins a run whose row bounces a few times and is then paid, perhaps from another payer.
+    async fn bounce_and_retry(&mut self, dev: &Dev) {
+        let Some(clerk) = self.clerk.clone() else { return };
+        let (number, name) = (self.runs.len() as u64, self.runs[0].name.to_string());
+        let name: Key = format!("r{number:02}{}", &name[3..]).parse().unwrap();
+        let id = RunId { owner: Some(self.owners[0]), name: name.clone() };
+        let (from, to, amount) = (self.payers[0], self.payees[0], Amount(RETRIED + number));
+        let mut row = Payment { from, to, amount, reference: None, key: Some(name) };
+        self.runs.push(id.clone());
+        let bounces = self.random.random_range(1..=3);
+        for attempt in 0..=bounces {
+            self.leave_room(dev, if attempt < bounces { 0 } else { FUNDS }).await;
+            row.from = if self.random.random_bool(0.2) { self.payers[1] } else { row.from };
+            let amend = (attempt > 0).then_some(Amend::Latest);
+            let run = Run { amend, ..Run::new(id.clone(), vec![row.clone()]) };
+            self.give(dev, (&clerk, true), vec![run]).await;
+        }
+    }
+
+    /// Gives these commands at once, and checks their reports.
+    async fn give(&mut self, dev: &Dev, (client, by_clerk): (&Client, bool), given: Vec<Run>) {
+        let count = given.len();
         let reports = join_all(given.iter().map(|it| client.pay_run(it))).await;
         let answered =
             given.iter().cloned().zip(reports).filter_map(|(run, report)| match report {
@@ -415,13 +444,21 @@ impl Attempts {
 }
 
 /// Restores the `folder`'s backup. Its shards lose a stretch of their later events each, which may be none or all.
-/// Half of the other refunds are lost too, so that their ends must be guessed.
+/// Half of the other refunds are lost too, so that their ends must be guessed. Some attempts at the rows that are
+/// [retried](Bureau::bounce_and_retry) leave no event at all.
 async fn suffer_disaster(dev: Dev, folder: &Path, begun: &[u64], random: &mut StdRng) -> Dev {
     let [export, part] = ["export", "part.jsonl"].map(|it| folder.join(it));
     dev.run(&format!("export {}", export.display())).await.says(0, "");
     let mut losses = [(0.0, 1.0), (random.random(), 1.0), (random.random::<f64>() / 2.0, 0.5)];
     losses.shuffle(random);
     let ended = last_events(&dev).await;
+    let events = fs::read_to_string(export.join("events.jsonl")).unwrap();
+    let vanishes = |it: &Value| {
+        let [amount, number] = ["amount", "number"].map(|name| it[name].as_u64());
+        it["type"] == "refunded" && amount > Some(RETRIED) && number.unwrap() % 4 == 1
+    };
+    let parsed = events.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    let vanished = HashSet::<_>::from_iter(parsed.filter(vanishes).map(|it| it["id"].clone()));
     let is_kept = |line: &&str| {
         let event: Value = serde_json::from_str(line).unwrap();
         let [shard, number] = ["shard", "number"].map(|it| event[it].as_u64().unwrap());
@@ -429,9 +466,10 @@ async fn suffer_disaster(dev: Dev, folder: &Path, begun: &[u64], random: &mut St
         let (from, to) = losses[shard as usize];
         let place = (number as f64 - first as f64) / (last - first) as f64;
         let is_lost_refund = place > 0.0 && event["type"] == "refunded" && number % 2 == 0;
-        (place <= from || place > to) && !is_lost_refund
+        (place <= from || place > to)
+            && !is_lost_refund
+            && !(place > 0.0 && vanished.contains(&event["id"]))
     };
-    let events = fs::read_to_string(export.join("events.jsonl")).unwrap();
     fs::write(&part, Vec::from_iter(events.lines().filter(is_kept)).join("\n")).unwrap();
 
     let dev = replace(dev, &folder.join("backup")).await;
@@ -493,8 +531,11 @@ async fn no_row_is_paid_twice_or_called_paid_in_vain() {
         let begun = last_events(&dev).await;
         let work = async |bureau: &mut Bureau| {
             bureau.hire_clerk(&dev).await;
-            for _ in 0..COMMANDS * if turn == 0 { 3 } else { 1 } {
+            for command in 0..COMMANDS * if turn == 0 { 3 } else { 1 } {
                 bureau.step(&dev).await;
+                if command % 4 == 0 {
+                    bureau.bounce_and_retry(&dev).await;
+                }
             }
         };
         join_all(bureaus.iter_mut().map(work)).await;
