@@ -78,4 +78,4 @@ The code before this design failed all of the 7 seeds that were tried. This desi
 
 It first had no tied token, no row that bounced and no retention, and so missed bugs [618](bugs/bug-618-row-filed-under-its-first-payer-only.md), [619](bugs/bug-619-refused-question-taken-for-no-repeat.md) and [620](bugs/bug-620-last-run-paid-a-retried-attempt.md). Now it has all three, and moves single rows between payers. A restored dev cluster has no tokens, so the tied token acts only before the first disaster, and in the test with a retention.
 
-Its checker linked attempts by their keys, as the code did, and so missed bugs 637 and 643. Now it also links them by the files: while each file of a run has exactly one like of a row that has bounced, that like's payment is its retry.
+Its checker linked attempts by their keys, as the code did, and so missed bugs 637 and 643. Now it also links them by the files: while each file of a run has exactly one like of a row that has bounced, that like's payment is its retry. That alone found neither bug in four runs, because random commands seldom get there. With runs whose one row bounces up to three times, it found eight and five cases in two runs of the old code.

@@ -12,4 +12,4 @@
 
 **Tests.** `test_nor_is_an_attempt_that_an_amendment_has_replaced` and `payroll::sequences`, whose checker now finds retries by the files alone.
 
-**Cost.** About 13 bytes in each payment of a payroll, and about 100 bytes of the command's memory for each row.
+**Cost.** About 13 bytes in each payment of a payroll, and about 100 bytes of the command's memory for each row. A run of 50,000 rows took 3.8 and 4.0 s of CPU time in all processes, where it had taken 3.5 and 3.6 s, on a crowded machine.

@@ -35,7 +35,6 @@ impl Plan {
         if open.is_empty() {
             return Ok(None);
         }
-        let has_unseen = self.lines.iter().any(is_unseen);
         // The `holds` also have the payers that an amendment drops.
         let payers = run.rows.iter().map(|it| it.from).chain(holds.keys().copied());
         let payers = BTreeSet::from_iter(payers);
@@ -51,7 +50,7 @@ impl Plan {
         let (this, mut seen) = (&*self, HashSet::new());
         let compare = |(payer, other): (WalletId, RunId)| async move {
             let repeats = this.repeats_in(requests, &other, open).await?;
-            Ok((Stop::Namesake(payer, other), repeats.or((!has_unseen).then(Vec::new))))
+            Ok((Stop::Namesake(payer, other), repeats))
         };
         let others = namesakes.iter().filter(|(_, it)| seen.insert(it.owner)).cloned();
         let at_once = ROWS_AT_ONCE.div_ceil(open.len());
@@ -77,8 +76,8 @@ impl Plan {
             }
             return Ok(Some(stop));
         }
-        let is_settled =
-            !has_unseen || revision > 0 && self.lines.iter().any(|it| it.state.is_debited());
+        let is_settled = !self.lines.iter().any(is_unseen)
+            || revision > 0 && self.lines.iter().any(|it| it.state.is_debited());
         let ownerless = namesakes.into_iter().find(|(_, it)| it.owner.and(run.id.owner).is_none());
         Ok(ownerless.filter(|_| !is_settled).map(|(payer, other)| Stop::Namesake(payer, other)))
     }
