@@ -21,6 +21,8 @@ A store's objects were copied, the copy was attached, and the original was delet
 - The export of a period reads with a cursor that says so. Streams keep beginning after the gap, or one that starts over would meet it each time.
 - Refunds stay expired, since the gap may have one.
 
+A closed shelf must have every event before its time, since no archive follows it. So a leader now stores a period only once the books' clock has passed its end, and not its own. An entry that was slow to commit could otherwise have been left out of a statement. That was found by reading, and has no test.
+
 To hold the retention back after `detach` would have kept everything, and filled the disks.
 
 ## From a new leader
@@ -33,6 +35,8 @@ To hold the retention back after `detach` would have kept everything, and filled
 |---|---|
 | Every replica keeps the index | Each would decode all events again, and a restart would still lose it |
 | The archive's index keeps those keys | It is a released format, which drops whole tables by date |
+
+With two million events beyond the shelf, the first old lookup after a restart took 0.01 and 0.05 s, and 0.24 s with the saved index deleted. That was a development build on a crowded machine. A day at the target has fifty times as many.
 
 **Tests.** `tests/test_store_history.py`, and `a_new_leader_reads_only_the_events_after_the_saved_index`.
 

@@ -266,7 +266,9 @@ impl Keeper {
         let books = replica.books();
         // A volume has half a retention at most, so that the retention need not wait for it.
         let half_ms = replica.retention().map_or(DAY_MS, |it| it.as_millis() as u64 / 2);
-        let until_ms = now_ms - now_ms % half_ms.clamp(1_000, DAY_MS);
+        // Until the books' own clock has passed a time, an entry of before then may be on its way.
+        let passed_ms = now_ms.min(books.clock_ms());
+        let until_ms = passed_ms - passed_ms % half_ms.clamp(1_000, DAY_MS);
         // Only a retention needs to be told that there was nothing to store.
         let logs_all = replica.retention().is_some();
         let is_done =
