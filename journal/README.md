@@ -827,6 +827,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [647](bugs/bug-647-payments-without-debits-unlisted.md) | A payment that was made from its credit alone was in no list |
 | [648](bugs/bug-648-no-effect-with-a-hold.md) | A payroll that had left a hold claimed to have had no effect |
 | [649](bugs/bug-649-currency-of-two-words.md) | `1,200 US dollars` was paid as 1 |
+| [650](bugs/bug-650-store-test-on-a-crowded-machine.md) | A test of the store failed on a crowded machine |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
 | [656](bugs/bug-656-recycled-segment-looked-backdated.md) | A recycled segment could look backdated after a power cut |
 | [660](bugs/bug-660-no-route-within-a-shard.md) | Two replicas with no route within their shard stopped every shard after a power cut |
