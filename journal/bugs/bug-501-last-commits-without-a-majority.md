@@ -26,6 +26,8 @@ Six shards on three machines took about 500 fast payments a second, in a develop
 
 **The second attempt.** The follower ships those entries to `held/`, which no restore and no leader reads. `recover` lists their requests as `unsure`, unless the log has gone past them or the restored cluster has decided their IDs. It applies none, so bug 626 cannot come back. The operator sends those again whose clients were told of success.
 
+The trial above was repeated four times, with eight callers. The restores lacked 1, 1, 3 and 2 acknowledged payments. `recover` listed all seven as `unsure`, among eleven, and each was paid when it was sent again.
+
 **No fix** for the rest:
 
 - One follower's copy does not prove a commit. Its leader may have had a majority and answered, or have died without one, after which the others may go on without that entry. The follower has received the same messages in both cases, and the store may be down while the others go on.

@@ -147,6 +147,9 @@ pub fn run(args: Args) -> Result<Exit> {
             "\nThe backup's tokens will be revoked. Make new ones with `tollgate token create`."
         );
     }
+    if cluster.settings.store_copy.is_some() && cluster.settings.store.is_none() {
+        warn("the new cluster has no continuous backup until you run `tollgate store attach`");
+    }
     explain_lost_machines(&cluster);
     warn_of_single_points(&cluster);
     Ok(Exit::Done)
@@ -165,6 +168,9 @@ fn explain(cluster: &Cluster, out: &Folder) {
         None => format!(
             "found --machine NAME{flags}   # once; never put this or --found in a boot script"
         ),
+        Some(_) if cluster.settings.store_copy.is_some() => {
+            "restore URL --store-key FILE --machine NAME".into()
+        }
         Some(_) => "restore BACKUP --machine NAME".into(),
     };
     let start = format!("tollgate {first}\n  tollgate up --machine NAME{flags}");
