@@ -273,3 +273,16 @@ def test_a_ca_that_cannot_be_read_is_named(secure, tmp_path):
         ca.write_bytes(content)
         with pytest.raises(ValueError, match="ca.pem has no whole certificate"):
             Client(secure.url, ca=ca)
+
+
+@both_clients
+def test_an_audit_may_take_longer_than_a_gateway_may_be_silent(connect, monkeypatch):
+    """Bug 560. Each further try would cut another checkpoint, and take as long."""
+    monkeypatch.setattr("tollgate._sender.PATIENCE_S", 0.1)
+
+    def add_up(_):
+        time.sleep(0.5)
+        return reply({"balanced": True})
+
+    with stub_gateway(add_up) as gateway:
+        assert connect(gateway.url, deadline_s=5).audit()["balanced"]

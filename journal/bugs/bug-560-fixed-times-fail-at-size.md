@@ -10,8 +10,8 @@
 
 **What was rejected.** A retry could join the cut that is being summed. But a checkpoint must hold all that was committed before its call, and a gateway cannot tell a retry from a new call.
 
-**Other fixed times.** `reshard` gave the new shards 300 s in all, and now gives that for each further one. The other limits in the servers and commands bound silence, or lead only to a slower way, as the 45 s for a doubling's snapshot and the 2 s for closing a folder do. `trust-disk` and `upgrade` stop waiting after 60 s and 30 s, and can be run again.
+**Other fixed times.** The Python and TypeScript clients gave up an audit after 15 s of silence and cut another checkpoint, and now wait until the caller's deadline. `reshard` gave the new shards 300 s in all, and now gives that for each further one. The other limits in the servers and commands bound silence, or lead only to a slower way, as the 45 s for a doubling's snapshot and the 2 s for closing a folder do. `trust-disk` and `upgrade` stop waiting after 60 s and 30 s, and can be run again.
 
-**Tests.** `client/tests/slow_sums.rs`, `a_clients_cut_is_summed_however_many_others_follow_it`, `a_snapshot_stops_resting_long_before_it_would_count_as_slow` and `the_horizon_may_move_during_every_listing`.
+**Tests.** `client/tests/slow_sums.rs`, a test of a slow audit for each of those clients, `a_clients_cut_is_summed_however_many_others_follow_it`, `a_snapshot_stops_resting_long_before_it_would_count_as_slow` and `the_horizon_may_move_during_every_listing`.
 
 **Cost.** A hung snapshot of 40 million wallets is reported after 190 s. An export without `--since` needs room for one shard's events beside its files. An audit of a shard that dies in its middle fails a second later.

@@ -490,7 +490,8 @@ export class Client {
 
   /** Takes a checkpoint, and checks that its money adds up. */
   async audit(options?: CallOptions): Promise<Audit> {
-    return this.#call({ method: "POST", path: "/v1/checkpoints", answer: answers.audit }, options);
+    const path = "/v1/checkpoints";
+    return this.#call({ method: "POST", path, answer: answers.audit, isSlow: true }, options);
   }
 
   #move(path: string, body: Body, deadline: Deadline): Promise<Outcome> {

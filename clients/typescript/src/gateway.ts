@@ -12,6 +12,8 @@ import { type Turn, Turns } from "./turns.js";
 const CONNECT_TIMEOUT_MS = 3000;
 /** Longer than a gateway waits for a shard, and than the gap between a stream's heartbeats. */
 export const SILENCE_MAX_MS = 15_000;
+/** The longest that a timer can wait. */
+const TIMER_MAX_MS = 2 ** 31 - 1;
 
 /** A wrong certificate or protocol, which waiting does not mend. */
 const LASTING_FAULT = /^(ERR_SSL_|ERR_TLS_|HPE_|UNABLE_TO_)|CERT|HTTPParserError/;
@@ -24,6 +26,8 @@ export interface Request<T> {
   answer: z.ZodType<T>;
   /** Whether it asks the gateway to wait for something. */
   waits?: boolean;
+  /** Whether its work grows with the ledger, so that only the deadline ends a try. */
+  isSlow?: boolean;
   /** Whether the answer is for this request. */
   matches?: (answer: T) => boolean;
   /** Whether the answer only says to ask again. */
@@ -142,7 +146,9 @@ export class Gateway {
       const response: Response = { status: 0, headers: {}, chunks: [] };
       let written: Dispatcher.DispatchController | undefined;
       let failure: Error | undefined;
-      let onSlow = patienceMs < SILENCE_MAX_MS ? rivals?.onSlow : undefined;
+      const longestMs = request.isSlow ? TIMER_MAX_MS : SILENCE_MAX_MS;
+      let onSlow = patienceMs < longestMs ? rivals?.onSlow : undefined;
+      if (request.isSlow && !onSlow) patienceMs = longestMs;
 
       const release = (): void => {
         clearTimeout(timer);
@@ -166,8 +172,8 @@ export class Gateway {
         else if (onSlow && deadline.leftMs > 0) {
           onSlow();
           onSlow = undefined;
-          timer = setTimeout(checkTime, Math.min(deadline.leftMs, SILENCE_MAX_MS - patienceMs));
-          patienceMs = SILENCE_MAX_MS;
+          timer = setTimeout(checkTime, Math.min(deadline.leftMs, longestMs - patienceMs));
+          patienceMs = longestMs;
         } else fail(new Error("there was no answer in time"));
       };
       const start = (turn: Turn): void => {
@@ -212,7 +218,7 @@ export class Gateway {
   }
 
   #options(
-    request: Pick<Request<unknown>, "method" | "path" | "query" | "body">,
+    request: Pick<Request<unknown>, "method" | "path" | "query" | "body" | "isSlow">,
   ): Dispatcher.DispatchOptions {
     const { method, path, query, body = null } = request;
     const given = query && Object.entries(query).filter(([, value]) => value !== undefined);
@@ -221,6 +227,7 @@ export class Gateway {
       path: this.#url.pathname.replace(/\/$/, "") + path,
       headers: this.#headers,
       body,
+      ...(request.isSlow && { headersTimeout: 0 }),
       ...(given && { query: Object.fromEntries(given) }),
     };
   }

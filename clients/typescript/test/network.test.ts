@@ -319,3 +319,13 @@ test("a request whose rows are all forbidden does not end its batch", async () =
   const results = await client.batch(payments([...forbidden, [3, 4]]));
   assert.deepEqual([results[0]?.status, results[1000]?.status], [403, "completed"]);
 });
+
+test("an audit may take longer than a gateway may be silent", async () => {
+  let tries = 0;
+  const url = await serve((_, response) => {
+    tries += 1;
+    setTimeout(() => response.writeHead(403, PROBLEM).end(JSON.stringify(REFUSAL)), 16_500);
+  });
+  await assert.rejects(connect({ url, deadlineMs: 60_000 }).audit(), { code: "forbidden" });
+  assert.equal(tries, 1);
+});

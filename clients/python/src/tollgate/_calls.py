@@ -427,7 +427,8 @@ class Calls:
 
         This needs the `audit` scope. A sum above 2^53-1 is a string, so read each with `int`.
         """
-        return await self._sender.call(Request("POST", "checkpoints", matching.is_for_audit, {}))
+        request = Request("POST", "checkpoints", matching.is_for_audit, {}, is_slow=True)
+        return await self._sender.call(request)
 
     async def _follow_as_payer(self, outcome: Outcome) -> Outcome:
         if outcome.ticket or (("~" in outcome.id or outcome.group) and not outcome.terminal):

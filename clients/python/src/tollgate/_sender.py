@@ -61,6 +61,8 @@ class Request:
     tries_under_way: int = 0
     first_gateway: int | None = None
     """The first that was asked without a hint."""
+    is_slow: bool = False
+    """Whether its work grows with the ledger, so that only the deadline ends a try."""
 
 
 class Network(NamedTuple):
@@ -276,7 +278,8 @@ class Sender:
                 raise _too_late()
             path = request.path if isinstance(request.path, str) else request.path()
             exchange = self.network().routes[gateway].exchange
-            response = await exchange(request.method, path, body, PATIENCE_S, deadline.end)
+            patience_s = max(PATIENCE_S, self.deadline_s) if request.is_slow else PATIENCE_S
+            response = await exchange(request.method, path, body, patience_s, deadline.end)
             answer = _read(response, request.is_answered_by, request.subject)
         except TollgateError as error:
             request.tries_under_way -= 1
