@@ -19,4 +19,4 @@
 
 **Tests.** `a_row_is_found_under_each_payer_that_its_run_has_had` and `a_row_is_found_under_any_of_a_tokens_many_wallets`.
 
-**Cost.** Up to 96 more lookups for a row whose like is hidden, which are charged to the caller. From an owner's third like row on, one more event for each new payer, or with a retention for each row, and up to 16 lookups. The third run with the same 50,000 rows took 6.6 and 7.0 s of CPU time, where it had taken 4.8 and 5.0 s.
+**Cost.** Up to 96 more lookups for a row whose like is hidden, which are charged to the caller. From an owner's third like row on, one more event for each new payer, or with a retention for each row, and up to 16 lookups. The third run with the same 50,000 rows took 6.6 and 7.0 s of CPU time, where it had taken 4.8 and 5.0 s. With a retention that was 6.6 and 7.3 s, against 5.4 and 5.8 s.
