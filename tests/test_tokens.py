@@ -263,6 +263,71 @@ def test_a_token_with_only_force_may_wait_with_its_ticket():
         assert answer.json()["code"] == "unavailable", answer.text
 
 
+@pytest.mark.parametrize("customer", [6300, 6301], ids=["one shard", "two shards"])
+def test_after_tells_a_tied_token_only_of_transfers_that_are_for_its_wallets(secure, customer):
+    """Bug 684. The customer's second wallet is of its family."""
+    shop, till, other, second = customer * 2, customer * 2 + 2 * 3840, 6310, customer + 3840
+    secure.fund(customer, second, shop, till, other)
+    root = secure.http(secure.root)
+
+    def token(name, flags):
+        return secure.http(secure.create(f"{name}-{customer} {flags}")["token"])
+
+    tied = token("shop", f"--scopes transfer --wallets {shop},{till}")
+    reader = token("reader", f"--scopes transfer,read --wallets {shop} --read-wallets {customer}")
+
+    def decide(*rows):
+        body = {"transfers": rows, "atomic": len(rows) > 1}
+        return (
+            root.post("/transfers/batch", json=body).raise_for_status().json()["results"][0]["id"]
+        )
+
+    def overdraw(http, named):
+        answer = http.post("/transfers", json=payment(shop, other, 10**6, after=[named])).json()
+        return answer.get("reason") or answer["code"]
+
+    def split(payer, *payees):
+        return {"key": new_key(), "from": payer, "legs": [{"to": it, "amount": 1} for it in payees]}
+
+    unused = f"{customer}:{new_key()}"
+    strangers = [
+        decide(payment(customer, other)),
+        decide(payment(customer, other, 10**6)),
+        decide(payment(customer, other), payment(second, other)),
+    ]
+    for named in [unused, *strangers]:
+        assert overdraw(tied, named) == "funds_pending"
+    for http in (root, reader):
+        assert overdraw(http, unused) == "funds_pending"
+        assert {overdraw(http, it) for it in strangers} == {"insufficient_funds"}
+
+    crowd = range(6400, 6416)
+    secure.fund(*crowd)
+    its_own = [
+        decide(payment(customer, shop)),
+        decide(payment(customer, shop, 10**6)),
+        decide(payment(customer, till)),
+        decide(split(customer, other, shop)),
+        decide(
+            payment(customer, other),
+            *(split(second, *crowd) for _ in range(3)),
+            payment(second, shop),
+        ),
+        decide(payment(customer, other, 10**6), payment(second, shop)),
+    ]
+    last = payment(customer, other)
+    decide(payment(second, shop), last)
+    for named in [*its_own, f"{customer}:{last['key']}"]:
+        assert overdraw(tied, named) == "insufficient_funds", named
+
+    # Money that it has named ahead of time is still awaited.
+    funding = payment(customer, shop, 50)
+    spend = payment(shop, other, secure.final(shop) + 50, after=[f"{customer}:{funding['key']}"])
+    assert tied.post("/transfers", json=spend).json()["code"] == "funds_pending"
+    decide(funding)
+    assert tied.post("/transfers", json=spend).json()["status"] == "completed"
+
+
 def test_the_log_counts_the_shards_of_today_with_a_file_from_before_a_doubling(tmp_path):
     with dev_cluster("--secure", "--shards=1", "--replicas=1") as dev:
         doubled, old = Secure(dev), shutil.copy(dev.dir / "cluster.toml", tmp_path)

@@ -699,7 +699,7 @@ impl Leader {
                 self.commons.proposer.mark_urgent();
                 self.transfers.take_funding_reply(now, &query, coming);
             }
-            Item::Funding(FundingItem::Delayed(notice)) => self.transfers.take_notice(now, &notice),
+            Item::Funding(FundingItem::Delayed(notice)) => self.transfers.take_notice(now, notice),
             Item::Refund(RefundItem::Query(query)) => {
                 self.commons.read_index.defer(now, Deferred::Refund(peer, query));
             }

@@ -3,6 +3,7 @@
 //! An ID is decided once. So admission, the in-flight table, refunds and the retention must agree on
 //! who has it at every step, and this is the one place that moves a transfer between them.
 
+mod fundings;
 mod groups;
 
 use std::time::Instant;
@@ -17,13 +18,13 @@ use tollgate_wire::{Refusal, Reply, Settings, Trial};
 use self::groups::Groups;
 use crate::{
     Caller, Context,
-    admission::{Admission, Decision, Delay, Hope, RefusedHolds, Review},
+    admission::{Admission, Decision, Delay, RefusedHolds, Review},
     commons::Commons,
     inflight::{InFlightTable, Need},
     payees::Payees,
     peer::{
-        Disagreement, Priority, Receipts,
-        message::{ChannelItem, DelayNews, DelayNotice, FundingItem, FundingQuery},
+        Disagreement, Receipts,
+        message::{ChannelItem, DelayNotice, FundingQuery},
     },
     read_index::Deferred,
     reads::Task,
@@ -374,15 +375,6 @@ impl Transfers {
     /// Whether any transfer may still take this ID.
     fn is_unused(&self, cx: &Context, id: &TransferId) -> bool {
         !self.inflight.contains(id) && !has_ended(cx, id)
-    }
-
-    /// Why this ID may yet bring money, if no transfer has been accepted under it. Whom a waiting one pays does
-    /// not matter: it may stand for its group, or be refused and leave the ID to another.
-    fn hope(&self, cx: &Context, id: &TransferId) -> Option<Hope> {
-        match self.admission.is_waiting(id) {
-            true => Some(Hope::Waiting),
-            false => self.is_unused(cx, id).then_some(Hope::Unused),
-        }
     }
 
     /// Whether a capture is ahead of the authorisation of its hold, or of that one's resend.
@@ -745,83 +737,8 @@ impl Transfers {
         }
     }
 
-    pub fn answer_query(
-        &mut self,
-        cx: &Context,
-        commons: &mut Commons,
-        peer: ShardId,
-        query: FundingQuery,
-        confirmed: bool,
-    ) {
-        let hope = self.hope(cx, &query.id);
-        let mut coming = self.await_funding(cx.now, commons, &query, hope);
-        // A decision that has not committed may be lost, and leave the ID to a resend. Nor has the rest of its
-        // group sent any money yet.
-        if coming.is_none() && !has_ended(cx, &query.id) {
-            commons.proposer.mark_urgent();
-            coming = Some(Amount::ZERO);
-        }
-        self.send_queries(cx, commons);
-        let news = if hope == Some(Hope::Unused) {
-            Some(DelayNews::Unused)
-        } else {
-            coming.is_none().then_some(DelayNews::Ended)
-        };
-        let notice =
-            news.map(|news| DelayNotice { id: query.id.clone(), payee: query.payee, news });
-        let mut peer = commons.peers.get_mut(peer);
-        peer.reply(cx.now, query, coming, confirmed);
-        if let Some(notice) = notice {
-            peer.link.send(cx.now, Priority::Awaited, FundingItem::Delayed(notice));
-        }
-    }
-
-    pub fn take_notice(&mut self, now: Instant, DelayNotice { id, payee, news }: &DelayNotice) {
-        match news {
-            DelayNews::Unused => self.admission.note_funding_unused(id, *payee),
-            DelayNews::Ended => self.admission.note_funding_ended(now, id, *payee),
-            DelayNews::Waiting(_) | DelayNews::Rejected => {}
-        }
-    }
-
-    /// Sends the queries for other shards, and answers those for this one.
-    fn send_queries(&mut self, cx: &Context, commons: &mut Commons) {
-        while let Some(query) = self.admission.poll_query() {
-            if let Some(peer) = cx.books.remote(query.id.wallet) {
-                let query = FundingItem::Query(query);
-                commons.peers.get_mut(peer).link.send(cx.now, Priority::Awaited, query);
-            } else {
-                // Its payee has counted the amount since it was accepted. A "no" needs no read index,
-                // because a rejection commits only if this is still the leader.
-                let hope = self.hope(cx, &query.id);
-                let coming = self.await_funding(cx.now, commons, &query, hope);
-                self.admission.take_reply(cx.now, &query, coming.map(|_| Amount::ZERO));
-                if hope == Some(Hope::Unused) {
-                    self.admission.note_funding_unused(&query.id, query.payee);
-                } else if coming.is_none() {
-                    // For the same reason, it is enough that its decision has been made here.
-                    self.admission.note_funding_ended(cx.now, &query.id, query.payee);
-                }
-            }
-        }
-    }
-
-    /// If the transfer in a query may still arrive, hurries it and all that it rests on, and gives
-    /// the part of its amount that no offer has announced.
-    fn await_funding(
-        &mut self,
-        now: Instant,
-        commons: &mut Commons,
-        query: &FundingQuery,
-        hope: Option<Hope>,
-    ) -> Option<Amount> {
-        if hope.is_some() {
-            return Some(Amount::ZERO);
-        }
-        let (unannounced, rests_on) = self.inflight.await_credit(&query.id, query.payee)?;
-        commons.proposer.mark_urgent();
-        rests_on.into_iter().for_each(|id| self.admission.hurry(now, id, query.id.wallet));
-        Some(unannounced)
+    pub fn take_notice(&mut self, now: Instant, notice: DelayNotice) {
+        self.admission.take_notice(now, notice);
     }
 }
 

@@ -3,12 +3,17 @@
 //! The op that decides a transfer writes one event for each of its parts, in a row. The index leads to
 //! the first, so a split is put together again from that run.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use smallvec::SmallVec;
 
 use super::Books;
-use crate::{Archive, Cap, Fact, Leg, Mark, ShardId, Status, Step, Transfer, TransferId};
+use crate::{
+    Archive, Cap, Fact, LEGS_MAX, Leg, Mark, ShardId, Status, Step, Transfer, TransferId, WalletId,
+};
+
+/// More than the events that decide one member of a group: those of its legs, its hold and its refund's tally.
+const MEMBER_EVENTS_MAX: u64 = 2 * LEGS_MAX as u64;
 
 /// How far one [part](Transfer::parts) of a decided transfer has got.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +57,33 @@ impl Books {
             transfer = sent;
         }
         Some((transfer, Status::of_parts(parts.iter().map(|part| &part.status)), parts))
+    }
+
+    /// The wallets that a decided transfer was to pay, together with those of the rest of its group.
+    pub fn payees_of(&self, id: &TransferId, archive: &dyn Archive) -> Vec<WalletId> {
+        let Some((transfer, ..)) = self.outcome(id, archive) else { return Vec::new() };
+        let payees = |it: &Transfer| Vec::from_iter(it.postings().filter_map(|it| it.to.wallet()));
+        let mut all = BTreeSet::from_iter(payees(&transfer));
+        if let Some(place) = transfer.membership()
+            && let Some(own) = self.find(Mark::Decision, id, archive)
+        {
+            // A group is decided in one entry, so its events are near each other.
+            let earliest = own.saturating_sub(MEMBER_EVENTS_MAX * u64::from(place.index));
+            let end = own + MEMBER_EVENTS_MAX * u64::from(place.count - place.index);
+            let mut next = earliest.max(self.horizon().forgotten() + 1);
+            while next < end.min(self.last_event() + 1) {
+                let events = archive.read(next, (end - next) as usize);
+                next += events.len().max(1) as u64;
+                for event in events {
+                    if let Fact::Transfer { transfer, .. } = event.fact
+                        && transfer.membership().is_some_and(|it| it.group == place.group)
+                    {
+                        all.extend(payees(&transfer));
+                    }
+                }
+            }
+        }
+        all.into_iter().collect()
     }
 
     fn part_outcome(&self, part: &Transfer, decision: Step, archive: &dyn Archive) -> PartOutcome {

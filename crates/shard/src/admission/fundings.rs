@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, ShardId, TransferId};
+use tollgate_ledger::{Amount, ShardId, TransferId, WalletId};
 
 use crate::peer::message::FundingQuery;
 
@@ -16,15 +16,6 @@ use crate::peer::message::FundingQuery;
 const GRACE: Duration = Duration::from_millis(20);
 /// When a query that has no reply is made again. It may have been lost with its link.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
-
-/// Why an ID may yet bring money to a wallet, although no accepted transfer is bringing any under it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Hope {
-    /// Its transfer waits in its line, or for the commit of its decision. It may stand for a group.
-    Waiting,
-    /// It is unused. Its transfer may have been refused, here or anywhere on its way, or may not have come yet.
-    Unused,
-}
 
 /// What a waiter can hope for from a funding, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +60,10 @@ struct Funding {
     is_unused: bool,
     /// Whether its ID is used up, so that no query can have overtaken it.
     has_ended: bool,
+    /// Whether the last reply was of an ID that is taken, but by nothing that is known to pay this wallet.
+    is_taken: bool,
+    /// If it has ended as such: the wallets that it or its group was to pay.
+    ended_for: Option<Vec<WalletId>>,
     /// Its amount, while it is live and neither its offer nor its receipt has come.
     coming: Amount,
 }
@@ -105,6 +100,14 @@ impl Fundings {
         }
     }
 
+    /// Follows such a reply too, if nothing under its ID is known to pay this wallet. Says whether anyone named it.
+    pub fn note_taken(&mut self, id: &TransferId, ended_for: Option<Vec<WalletId>>) -> bool {
+        let Some(funding) = self.named.get_mut(id) else { return false };
+        funding.is_taken = true;
+        funding.ended_for = ended_for.or(funding.ended_for.take());
+        true
+    }
+
     /// Whatever it brings has arrived, and nothing else can take its ID. Says whether anyone named it.
     pub fn note_ended(&mut self, id: &TransferId) -> bool {
         self.set_coming(id, Amount::ZERO);
@@ -126,7 +129,8 @@ impl Fundings {
     ) -> bool {
         let Some(funding) = self.named.get_mut(&query.id) else { return false };
         funding.answered = funding.answered.max(Some(asked));
-        (funding.is_live, funding.is_unused) = (coming.is_some(), false);
+        funding.is_live = coming.is_some();
+        (funding.is_unused, funding.is_taken) = (false, false);
         if query.confirm && !funding.is_live {
             funding.ruled_out = funding.ruled_out.max(Some(asked));
         }
@@ -135,24 +139,31 @@ impl Fundings {
     }
 
     /// What a waiter that arrived at `since` can hope for. `absent` is the funding's shard, if it is.
+    ///
+    /// To a waiter whose token `reaches` none of its wallets, a transfer looks as if it had never been sent.
     pub fn prospect(
         &mut self,
         id: &TransferId,
         since: Instant,
         absent: Option<ShardId>,
+        reaches: impl Fn(WalletId) -> bool,
     ) -> Prospect {
         if absent.is_some() {
             self.set_coming(id, Amount::ZERO);
         }
         let funding = &self.named[id];
+        let may_know =
+            |payees: &[WalletId]| payees.iter().chain([&id.wallet]).any(|&it| reaches(it));
+        let has_ended = funding.has_ended || funding.ended_for.as_deref().is_some_and(may_know);
+        let seems_unused = funding.is_unused || funding.is_taken && !may_know(&[]);
         // An earlier query may have overtaken a funding that was sent together with the waiter.
-        if funding.has_ended || funding.ruled_out >= Some(since + GRACE) && !funding.is_live {
+        if has_ended || funding.ruled_out >= Some(since + GRACE) && !funding.is_live {
             Prospect::Nothing
         } else if let Some(shard) = absent {
             Prospect::Unreachable(shard)
         } else if funding.answered < Some(since) {
             Prospect::Unanswered
-        } else if funding.is_unused && funding.answered >= Some(since + GRACE) {
+        } else if seems_unused && funding.answered >= Some(since + GRACE) {
             Prospect::Unused
         } else if funding.is_live {
             Prospect::Live

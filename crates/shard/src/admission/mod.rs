@@ -35,17 +35,20 @@ use tollgate_ledger::{Account, Amount, Books, Posting, Tier, Transfer, TransferI
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
 use tollgate_wire::{Refusal, Settings, Trial};
 
-pub(crate) use self::{fundings::Hope, refused_holds::RefusedHolds, waiter::Delay};
 use self::{
     fundings::Prospect,
     line::Line,
     waiter::{Course, Waiter},
 };
+pub(crate) use self::{refused_holds::RefusedHolds, waiter::Delay};
 use crate::{
     Caller, Context,
     budgets::Permit,
     commons::Commons,
-    peer::{Peers, message::FundingQuery},
+    peer::{
+        Peers,
+        message::{DelayNews, DelayNotice, FundingQuery},
+    },
     request::peers_paid,
     roll::Progress,
     watcher::Submission,
@@ -275,16 +278,17 @@ impl Admission {
         self.waiting.contains(id)
     }
 
-    /// The shard of an ID that `payee`'s waiters name has said that it is unused.
-    pub fn note_funding_unused(&mut self, id: &TransferId, payee: WalletId) {
-        if let Some(line) = self.lines.get_mut(&payee) {
-            line.fundings.note_unused(id);
-        }
-    }
-
-    /// A transfer that `payee`'s waiters name has brought all that it ever will.
-    pub fn note_funding_ended(&mut self, now: Instant, id: &TransferId, payee: WalletId) {
-        if self.lines.get_mut(&payee).is_some_and(|line| line.fundings.note_ended(id)) {
+    /// Takes what the shard of an ID has said of it, beyond its reply.
+    pub fn take_notice(&mut self, now: Instant, DelayNotice { id, payee, news }: DelayNotice) {
+        let Some(Line { fundings, .. }) = self.lines.get_mut(&payee) else { return };
+        let may_free_waiters = match news {
+            DelayNews::Unused => return fundings.note_unused(&id),
+            DelayNews::Ended => fundings.note_ended(&id),
+            DelayNews::Taken => fundings.note_taken(&id, None),
+            DelayNews::EndedFor(payees) => fundings.note_taken(&id, Some(payees)),
+            DelayNews::Waiting(_) | DelayNews::Rejected => false,
+        };
+        if may_free_waiters {
             self.wake(now, payee);
         }
     }
@@ -378,7 +382,7 @@ impl Admission {
                 if self.line(wallet).has_paid_row {
                     waiter.forget_roll_call();
                 }
-                let mut prospect = self.prospect(now, &waiter.submission, peers);
+                let mut prospect = self.prospect(cx, &waiter.submission, peers);
                 if delay == Delay::Blocked(Obstacle::Shortfall)
                     && waiter.awaits_unfitting_offers(cx.books, speculation, review.roll)
                 {
@@ -464,15 +468,16 @@ impl Admission {
     }
 
     /// The best prospect among the fundings that a transfer names. Makes the queries that are due.
-    fn prospect(&mut self, now: Instant, submission: &Submission, peers: &Peers) -> Prospect {
-        let (wallet, since) = (submission.transfer.id.wallet, submission.sender.since);
+    fn prospect(&mut self, cx: &Context, submission: &Submission, peers: &Peers) -> Prospect {
+        let (now, wallet, since) = (cx.now, submission.transfer.id.wallet, submission.sender.since);
+        let reaches = |other| cx.books.may_know_balance(submission.sender.caller.token, other);
         let mut best = Prospect::Nothing;
         // One that names itself would wait for ever.
         for id in submission.fundings().iter().filter(|&id| *id != submission.transfer.id) {
             let shard = peers.shard_of(id.wallet);
             let fundings = &mut self.line(wallet).fundings;
             let prospect =
-                fundings.prospect(id, since, peers.is_absent(now, shard).then_some(shard));
+                fundings.prospect(id, since, peers.is_absent(now, shard).then_some(shard), reaches);
             if prospect != Prospect::Nothing
                 && let Some(confirm) = fundings.poll_query(now, id, since)
             {

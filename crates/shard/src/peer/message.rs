@@ -105,7 +105,7 @@ pub(crate) enum FundingItem {
     Query(FundingQuery),
     /// If the transfer may still arrive, this has the part of its amount that no offer has announced.
     Reply(FundingQuery, Option<Amount>),
-    /// Follows a reply if the transfer may arrive only because its ID is unused, or if it has ended.
+    /// Follows a reply, unless the transfer is on its way.
     Delayed(DelayNotice),
 }
 
@@ -117,7 +117,7 @@ pub(crate) struct DelayNotice {
     pub news: DelayNews,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DelayNews {
     /// Nobody sends this. It keeps the later variants in their places.
     Waiting(Amount),
@@ -127,6 +127,10 @@ pub(crate) enum DelayNews {
     Rejected,
     /// Its ID is decided for good, and whatever it brings has been sent.
     Ended,
+    /// Its ID is taken, but by nothing that has been accepted and pays the asker. This needs version 20.
+    Taken,
+    /// It has ended, and was not to pay the asker. It or its group was to pay these. This needs version 20.
+    EndedFor(Vec<WalletId>),
 }
 
 /// The history on which the sender's money rests. See [`witness`](super::witness).

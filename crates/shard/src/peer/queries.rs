@@ -8,6 +8,9 @@
 //! A "no" may lead to a rejection, and a deposed leader would say it of all that its successor has
 //! accepted. So the asker asks again for confirmation, which is given only after a read index.
 //! An ID that is decided for good needs neither, and a notice behind the reply says so.
+//!
+//! Where tokens are tied to wallets, an ID that does not pay the asker gets the reply of an unused one. Only the
+//! notice differs, and the asker heeds it only for the waiters whose tokens may know.
 
 use std::collections::VecDeque;
 
