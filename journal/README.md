@@ -842,3 +842,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [676](bugs/bug-676-trial-took-another-batchs-money.md) | A row was paid with the money of a later batch's row (partly open) |
 | [677](bugs/bug-677-stale-withdrawal.md) | A withdrawal ended the places of its batch's resend |
 | [678](bugs/bug-678-typescript-batch-ended-at-a-403.md) | TypeScript's batch ended at a request whose rows were all forbidden |
+| [680](bugs/bug-680-clients-dropped-fields.md) | The clients dropped fields of events and answers |
+| [681](bugs/bug-681-tied-webhook-after-a-restore.md) | A webhook with a tied token could not go on after a restore |
+| [682](bugs/bug-682-gateway-refused-a-force-token.md) | A gateway refused a token that has only `force` |
+| [683](bugs/bug-683-dashboard-missed-events.md) | The dashboard missed a rejected issue's step, and a reference that ends in a space |
+| [684](bugs/bug-684-after-told-of-strangers.md) | `after` told a tied token whether a stranger's ID was decided |

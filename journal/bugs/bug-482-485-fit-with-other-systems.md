@@ -16,3 +16,15 @@
 One part is open: `tollgate-client` enables rustls's `ring`.
 
 **rustls's provider is open.** In rustls 0.23 a provider is a feature of rustls itself, and its default builder panics if two are enabled. Changing to `aws-lc-rs` would only move the panic to programs that use `ring`, and add a large C build. Installing a provider from the client would decide for the whole process, and come too late for a program that uses rustls first. rustls 0.24 makes providers separate crates, which ends the problem, but has only prereleases.
+
+## A second attempt at the provider
+
+Only a provider that is a crate of its own leaves rustls's features alone.
+
+| Provider | Result |
+|---|---|
+| `rustls-graviola` 0.4.6 | It was built in. The client then enabled no provider of rustls, and 11 of the 12 tests of TLS in `wire` passed. The other asserts the list of curves, which the trial had left at the default. But it panics on a CPU without AVX2 and ADX, or on ARM without AES. With AVX2 masked, 9 of those tests panicked. Its README also calls it very new, and asks for caution. That would trade a panic that one line avoids for one that nothing does, in servers too |
+| `rustls-ring` | Its newest release is 0.24.0-dev.2, and needs rustls 0.24, which is at 0.24.0-dev.4. `tokio-rustls` 0.26.6 needs 0.23. It was not built |
+| `rustls-openssl` 0.4.2 | It would make every client and server depend on OpenSSL, through a provider that is not the rustls project's. It was not built |
+
+A feature that turns `ring` off would leave the default as it is. An older major version of rustls has features of its own, but is a step back for all of Tollgate's TLS. So the bug stays open until rustls 0.24 is released, and `provider()` in `wire/src/tls/mod.rs` can use `rustls-ring`.
