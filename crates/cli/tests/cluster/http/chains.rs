@@ -1,5 +1,7 @@
 //! Batches whose rows pay each other's payers, and name nothing.
 
+use std::time::{Duration, Instant};
+
 use serde_json::{Value, json};
 use tollgate_client::new_key;
 use tollgate_ledger::WalletId;
@@ -326,6 +328,25 @@ async fn nor_do_the_rows_of_a_caller_that_has_hung_up() {
     }
     assert_eq!(decide(&http, &[row("tea", bob, shop, 10)]).await, ["completed"]);
     assert!(began.elapsed().as_secs() < 5);
+/// Bug 612. The loan names a payment that was never sent, so it is put off at once, as if by another batch.
+#[tokio::test]
+async fn batches_whose_fundings_are_put_off_are_answered_at_different_times() {
+    let dev = Dev::start(1, 1).await;
+    let (http, agent, bob) = (Http::new(&dev), dev.wallet(0, 0).await, dev.wallet(0, 0).await);
+    let mut rows = [row("loan", agent, bob, 10), row("back", bob, agent, 10)];
+    rows[0]["after"] = json!([format!("{bob}:unsent")]);
+    until(async || send_batch(&http, &rows).await, |words| words == &["funds_pending"; 2]).await;
+    let mut times = Vec::new();
+    for _ in 0..40 {
+        let sent = Instant::now();
+        assert_eq!(send_batch(&http, &rows).await, ["funds_pending"; 2]);
+        times.push(sent.elapsed());
+        times.sort();
+        if times[times.len() - 1] - times[0] > Duration::from_millis(200) {
+            return;
+        }
+    }
+    panic!("{times:?}");
 }
 
 /// Bug 579. The group's ID is that of its fee, and it waits for a loan that is two payments away.
