@@ -8,6 +8,8 @@
 
 **Fix.** A payment that a pause puts off keeps its place in its wallet's line for a second, which each resend renews. Sorting the client's resends would not do, because those that are on their way when the pause ends would still pass the ones just refused.
 
+At first trials and groups got no place, so every later payment passed them, as an independent tester of these fixes (a model) showed.
+
 **Test.** `a_payment_that_a_pause_has_put_off_is_not_passed_once_the_doubling_is_called_off`.
 
 **Cost.** The places share the 24 MiB of rows' places, and a payment that finds no room has none. If a caller gives up in a pause that is called off, its wallet's payments can wait a second.

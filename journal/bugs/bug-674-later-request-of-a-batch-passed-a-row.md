@@ -9,3 +9,5 @@
 **Fix.** A row is held back if its payer has an undecided row in an earlier request, and an earlier row that pays its payer is undecided too. Without that second condition, one payee's dead shard would stop a funded payroll.
 
 **Tests.** `test_a_later_request_does_not_spend_what_an_undecided_row_needs`, and its like in TypeScript.
+
+**Cost.** If a dead shard has a row that pays a payer, and also 1,000 of that payer's payees, the payer's later rows to healthy shards get `funds_pending` until it is back. That was found by an independent tester of these fixes (a model). The client cannot tell whether the payer is rich enough for both, and a wrong guess rejects rows for good, so the fix stays.

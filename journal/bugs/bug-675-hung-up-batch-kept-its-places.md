@@ -6,6 +6,10 @@
 
 **Cause.** The gateway withdrew a row's place only when it answered that row.
 
-**Fix.** It also withdraws the rows that it still holds when the request is dropped.
+**A first fix** withdrew the places as the request was dropped. But a caller hangs up in order to resend, and the withdrawal then ended the places of that resend, as an independent tester of these fixes (a model) showed.
+
+**Fix.** A batch goes on without its caller, as a run does.
+
+**Cost.** Rows that were waiting can be paid for up to 5 s after their caller has hung up, as any request that is under way can.
 
 **Test.** `nor_do_the_rows_of_a_caller_that_has_hung_up`.

@@ -6,6 +6,6 @@
 
 **Cause.** A withdrawal is always answered with `funds_pending`. Once it was in doubt, the client resent it every 10 ms for 5 s, as in [bug 671](bug-671-trial-in-doubt-was-resent-for-ever.md).
 
-**Fix.** That bug's fix ends it at its first answer. It also has a deadline of half the second that a caller waits before resending.
+**Fix.** That bug's fix ends it at its first answer. It also has a deadline of half the second that a caller waits before resending. And a leader ignores a withdrawal if another connection has sent that row since.
 
-**Test.** That of bug 671. None shows the deadline.
+**Test.** That of bug 671, and `a_withdrawal_does_not_end_the_place_of_another_gateways_resend`. None shows the deadline.

@@ -22,7 +22,7 @@ use tollgate_wire::Trial;
 use self::payer::{Payer, Row, Step};
 use crate::{
     answers::Answers,
-    api::{Effect, Outcome, Problem, Text},
+    api::{Code, Effect, Outcome, Problem, Text},
     submission::{Collected, News, Submission},
 };
 
@@ -30,6 +30,9 @@ use crate::{
 const TIME_LEFT_MIN: Duration = Duration::from_secs(1);
 /// So many rows that go at once share one reading of the clock.
 const ROWS_PER_READING: usize = 64;
+/// Batches that hold up each other's fundings give up together, and their resends would meet in the same way. So
+/// the answer to such a batch is delayed at random, by up to this. It is several round trips between regions.
+const STAGGER_MAX: Duration = Duration::from_millis(500);
 
 type Answer = Result<Outcome, Problem>;
 
@@ -134,7 +137,7 @@ async fn send(
     {
         let own = row.names_itself().then_some(row.transfer.id.wallet);
         for wallet in funded_by(index, &row.transfer).into_iter().chain(own) {
-            payers.entry(wallet).or_insert_with(|| Payer::new(client));
+            payers.entry(wallet).or_default();
         }
     }
     // Gives a future of the answer if another row waits for it.
@@ -208,16 +211,23 @@ async fn send(
 
     // The payers that have news.
     let mut woken = Vec::from_iter(payers.keys().copied());
+    // Whether a funding has waited in vain although no shard is away, and whether rows were given up after that.
+    let (mut is_held_up, mut has_yielded) = (false, false);
     loop {
         for wallet in woken.drain(..) {
             let now = Instant::now();
             let payer = payers.get_mut(&wallet).expect("it has been seen");
             for (row, step) in payer.release(now + TIME_LEFT_MIN <= deadline) {
+                has_yielded |= matches!(step, Step::Refuse(_)) && is_held_up;
                 awaited.extend(start(row, step, &mut stages, now));
                 consume_budget().await;
             }
         }
         let Some(Awaited { index, funded, tried, news }) = awaited.next().await else {
+            if has_yielded {
+                let most = STAGGER_MAX.min(deadline.saturating_duration_since(Instant::now()));
+                tokio::time::sleep(most.mul_f64(rand::random())).await;
+            }
             return stages;
         };
         consume_budget().await;
@@ -236,6 +246,8 @@ async fn send(
             }
         };
         let Some(answer) = answer else { continue };
+        is_held_up |= !funded.is_empty()
+            && answer.as_ref().is_err_and(|it| it.code == Code::FundsPending && it.shard.is_none());
         for payee in &funded {
             payers.get_mut(payee).expect("it expects the row").note_funding(index, &answer);
         }

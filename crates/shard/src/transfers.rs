@@ -147,6 +147,11 @@ impl Transfers {
         self.admission.has_waiters(payer)
     }
 
+    #[cfg(test)]
+    pub fn has_place(&mut self, transfer: &Transfer) -> bool {
+        self.admission.kept_delay(transfer).is_some()
+    }
+
     pub fn puts_off_void(&mut self, now: Instant, hold: &TransferId) -> bool {
         self.admission.puts_off_void(now, hold)
     }
@@ -211,7 +216,7 @@ impl Transfers {
     ) -> Result<(), Refusal> {
         let (row, trial) = (&submission.transfer, submission.trial().expect("it is on trial"));
         if trial == Trial::Withdrawal {
-            self.admission.withdraw_rows(cx.now, row);
+            self.admission.withdraw_rows(cx.now, row, submission.sender.caller.session);
             return Err(Refusal::FundsPending(None));
         }
         self.admission.link_row(cx.now, row, trial);
@@ -237,12 +242,7 @@ impl Transfers {
             return self.resend(cx, commons, submission);
         }
         self.key_rules().check_new(cx.books, cx.archive, id)?;
-        self.check_load(cx, commons).inspect_err(|_| {
-            self.note_refused(cx, &submission.transfer);
-            if commons.pause.is_on() {
-                self.admission.place_paused(cx.now, &submission, &mut commons.budgets);
-            }
-        })?;
+        self.check_load(cx, commons).inspect_err(|_| self.put_off(cx, commons, &submission))?;
         self.admit(cx, commons, submission);
         Ok(())
     }
@@ -255,8 +255,9 @@ impl Transfers {
             None if self.admission.follows_overflow(&submission) => {
                 Ok(Decision::Refused(Refusal::Overloaded))
             }
+            // After `FundsPending`, a trial would get a place, and put the void off again.
             None if self.admission.follows_void(cx.now, &submission.transfer) => {
-                Ok(Decision::Refused(Refusal::FundsPending(None)))
+                Ok(Decision::Refused(Refusal::FundsReserved))
             }
             None => self.decide(cx, commons, &mut submission),
         };
@@ -358,6 +359,15 @@ impl Transfers {
     #[inline(never)]
     fn admit_again(&mut self, cx: &mut Context, commons: &mut Commons, submission: Submission) {
         self.admit(cx, commons, submission);
+    }
+
+    /// Takes note of a new transfer that the leader cannot take now.
+    #[cold]
+    fn put_off(&mut self, cx: &Context, commons: &mut Commons, submission: &Submission) {
+        self.note_refused(cx, &submission.transfer);
+        if commons.pause.is_on() {
+            self.admission.place_paused(cx.now, submission, &mut commons.budgets);
+        }
     }
 
     fn note_refused(&mut self, cx: &Context, transfer: &Transfer) {

@@ -190,6 +190,12 @@ impl Problem {
         Self { effect: Some(Effect::None), ..self }
     }
 
+    /// The answer to a request whose task has ended with its runtime.
+    pub(crate) fn stopping() -> Self {
+        let problem = Self::new(Code::Unavailable, "the gateway is stopping");
+        Self { effect: Some(Effect::Unknown), ..problem }
+    }
+
     /// Why a freeze or a change of bounds failed. A conflict says so if this request is sure to have changed nothing.
     pub(crate) fn of_wallet_change(error: client::Error) -> Self {
         match (error.refusal(), error.effect) {

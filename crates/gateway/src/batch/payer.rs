@@ -99,8 +99,8 @@ pub(super) enum Step {
     Refuse(Problem),
 }
 
-pub(super) struct Payer<'a> {
-    client: &'a Client,
+#[derive(Default)]
+pub(super) struct Payer {
     /// The fundings that have no answer yet, and those that have one which decides nothing.
     unanswered: BTreeSet<usize>,
     undecided: BTreeSet<usize>,
@@ -119,29 +119,7 @@ pub(super) struct Payer<'a> {
     refusal: Option<Problem>,
 }
 
-/// A caller that hangs up leaves rows here, whose places would hold up their wallet.
-impl Drop for Payer<'_> {
-    fn drop(&mut self) {
-        self.rows.values().for_each(|row| row.withdraw(self.client));
-    }
-}
-
-impl<'a> Payer<'a> {
-    pub fn new(client: &'a Client) -> Self {
-        Self {
-            client,
-            unanswered: BTreeSet::new(),
-            undecided: BTreeSet::new(),
-            denial: None,
-            rows: BTreeMap::new(),
-            trials: 0,
-            first_trial: None,
-            is_funded: false,
-            in_doubt: None,
-            refusal: None,
-        }
-    }
-
+impl Payer {
     pub fn expect_funding(&mut self, index: usize) {
         self.unanswered.insert(index);
         self.is_funded = true;

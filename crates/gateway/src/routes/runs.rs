@@ -99,11 +99,7 @@ pub async fn pay_run(
     let run = runs::Run::from(request);
     // A caller may give up on a try before a long run has paid its first row, so the run goes on without it.
     let paying = tokio::spawn(async move { (client.pay_run_with(&run, &room).await, run) });
-    let stopped = |_| Problem {
-        effect: Some(Effect::Unknown),
-        ..Problem::new(Code::Unavailable, "the gateway is stopping")
-    };
-    let (report, run) = paying.await.map_err(stopped)?;
+    let (report, run) = paying.await.map_err(|_| Problem::stopping())?;
     let report = report.map_err(|error| match error.effect {
         tollgate_client::Effect::None => Problem::from(error).without_effect(),
         tollgate_client::Effect::Unknown => {

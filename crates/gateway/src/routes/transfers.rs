@@ -19,6 +19,7 @@ use crate::{
         RedemptionRequest, Text, TierName, TransferRequest,
     },
     batch::{items::unwrap, read_in_one_pass},
+    budget::Charge,
     decode::decode_object,
     extract::{Body, Caller, KnownCaller, Path, Query, Raw},
     json::{self, Json},
@@ -114,11 +115,11 @@ pub async fn batch(
         gateway.budgets.writes.charge(client.token_id(), bytes).map_err(Problem::without_effect)
     };
     if let Some(rows) = read_in_one_pass(&json) {
-        let _charge = charge(rows.len() * PAYMENT_BYTES + leg_bytes(&rows))?;
-        return crate::batch::answer(&client, rows).await.map(json::response);
+        let charge = charge(rows.len() * PAYMENT_BYTES + leg_bytes(&rows))?;
+        return send_batch(client, rows, charge).await;
     }
     let (items, is_atomic) = unwrap(&json)?;
-    let _charge = charge(items.len() * PAYMENT_BYTES)?;
+    let mut charge = charge(items.len() * PAYMENT_BYTES)?;
     if is_atomic {
         let members = Batch::read_group(&json)?;
         let asking = gateway.hints.begin(&client, members[0].transfer.id.wallet);
@@ -131,8 +132,18 @@ pub async fn batch(
         // Single transfers share this thread, and must not wait for a whole payroll.
         tokio::task::consume_budget().await;
     }
-    let _legs = charge(leg_bytes(&rows))?;
-    crate::batch::answer(&client, rows).await.map(json::response)
+    charge.grow(leg_bytes(&rows)).map_err(Problem::without_effect)?;
+    send_batch(client, rows, charge).await
+}
+
+/// It goes on if its caller hangs up, or the places of its waiting rows would hold up their wallets for seconds.
+async fn send_batch(
+    client: Client,
+    rows: Vec<Result<Submission, Problem>>,
+    charge: Charge,
+) -> Result<Response, Problem> {
+    let sending = tokio::spawn(async move { (crate::batch::answer(&client, rows).await, charge) });
+    sending.await.map_err(|_| Problem::stopping())?.0.map(json::response)
 }
 
 fn leg_bytes(rows: &[Result<Submission, Problem>]) -> usize {

@@ -81,13 +81,13 @@ pub(super) struct Kept {
     pub until: Instant,
     /// Whether it is a batch's [row](super::rows).
     pub is_for_row: bool,
-    pub _permit: Permit,
+    pub permit: Permit,
 }
 
 impl Kept {
-    pub fn for_row(row: &Transfer, placed_at: Instant, until: Instant, _permit: Permit) -> Self {
+    pub fn for_row(row: &Transfer, placed_at: Instant, until: Instant, permit: Permit) -> Self {
         let delay = Delay::Blocked(Obstacle::PendingFunds);
-        Self { transfer: row.clone(), delay, placed_at, until, is_for_row: true, _permit }
+        Self { transfer: row.clone(), delay, placed_at, until, is_for_row: true, permit }
     }
 }
 

@@ -20,6 +20,7 @@ use super::{
     waiter::{Delay, Waiter},
 };
 use crate::{
+    Session,
     budgets::{Budgets, Class},
     watcher::Submission,
 };
@@ -78,11 +79,11 @@ impl Admission {
 
     /// Keeps the place of a payment that a doubling's pause has put off, as if it were a row. Its client resends
     /// it without telling its caller, so later ones must not pass it if the doubling is called off.
-    #[cold]
     pub fn place_paused(&mut self, now: Instant, payment: &Submission, budgets: &mut Budgets) {
-        let (transfer, until) = (&payment.transfer, now + RETRY_AFTER);
+        let lasts = if payment.trial().is_some() { CHAIN_LASTS } else { RETRY_AFTER };
+        let (transfer, until) = (&payment.transfer, now + lasts);
         match self.lines.get_mut(&transfer.id.wallet).and_then(|line| line.kept(transfer)) {
-            _ if transfer.payer().is_none() || payment.trial().is_some() => {}
+            _ if transfer.payer().is_none() => {}
             Some(kept) => kept.until = kept.until.max(until),
             None => _ = self.place(now, payment, until, budgets),
         }
@@ -111,7 +112,8 @@ impl Admission {
     /// Whether a waiter that other places hold up goes on waiting beyond `wait`, which is `funds_wait_ms`.
     ///
     /// Two batches can each hold up the other's funding with a row's place. One must give up well before the
-    /// other, or both do, at every resend. So such a waiter draws lots for how much longer it waits.
+    /// other, or both do, at every resend. So each line draws lots for how much longer its waiters wait. They
+    /// share one draw, or a later one could outlast an earlier one and take its money.
     pub(super) fn outwaits_rows(
         &mut self,
         now: Instant,
@@ -120,15 +122,18 @@ impl Admission {
         wait: Duration,
     ) -> bool {
         let (id, since) = (&submission.transfer.id, submission.sender.since);
-        let lot = FixedState::default().hash_one((id, since - self.began)) as u16;
+        let rows_until = self.line(id.wallet).rows_until;
+        let lot = FixedState::default().hash_one((id.wallet, rows_until - self.began)) as u16;
         matches!(delay, Delay::Blocked(Obstacle::Turn | Obstacle::ReservedFunds))
-            && since < self.line(id.wallet).rows_until
+            && since < rows_until
             && now < since + wait + wait * WAITS_DRAWN_MAX * u32::from(lot) / (1 << u16::BITS)
     }
 
-    /// Ends the places of this row's chain.
-    pub fn withdraw_rows(&mut self, now: Instant, row: &Transfer) {
-        if let Some(until) = self.row_place(row) {
+    /// Ends the places of this row's chain, unless another `session` has sent the row since.
+    pub fn withdraw_rows(&mut self, now: Instant, row: &Transfer, session: Session) {
+        let kept = self.lines.get_mut(&row.id.wallet).and_then(|line| line.kept(row));
+        let own = kept.filter(|it| it.is_for_row && it.permit.caller.session == session);
+        if let Some(until) = own.map(|it| it.until) {
             self.line(row.id.wallet).drop_rows(|kept| kept.until == until);
             self.wake(now, row.id.wallet);
         }

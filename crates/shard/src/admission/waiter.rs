@@ -150,7 +150,7 @@ impl Waiter {
     pub(super) fn kept(&self, delay: Delay, until: Instant, budgets: &mut Budgets) -> Option<Kept> {
         let Submission { transfer, sender, .. } = &self.submission;
         let (_, bytes) = delay.needs(&self.submission);
-        let _permit = budgets
+        let permit = budgets
             .admit_payment(sender.caller, transfer.id.wallet, Class::KeptPlace, bytes)
             .ok()?;
         // The resend of a narrowed sweep asks for the whole amount again.
@@ -160,7 +160,7 @@ impl Waiter {
             placed_at: self.placed_at,
             until,
             is_for_row: false,
-            _permit,
+            permit,
         })
     }
 

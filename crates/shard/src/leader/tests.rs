@@ -104,9 +104,31 @@ fn a_caller_has_time_to_confirm_its_closing_before_another_spoils_its_number() {
 /// Bug 672.
 #[test]
 fn a_payment_that_a_pause_has_put_off_is_not_passed_once_the_doubling_is_called_off() {
+    let alone = |transfer: Transfer, after| Request::Submit {
+        transfer,
+        tier: Tier::Safe,
+        handling: false.into(),
+        after,
+    };
+    pay_through_a_pause(|it| alone(it, Vec::new()));
+    pay_through_a_pause(|it| alone(it.clone(), tollgate_wire::Trial::First.to_after(&it.id)));
+    pay_through_a_pause(|transfer| {
+        let fee = Transfer { id: "2:fee".parse().unwrap(), amount: Amount(1), ..transfer.clone() };
+        let member = |transfer| tollgate_wire::Member {
+            transfer,
+            tier: Tier::Safe,
+            handling: false.into(),
+            after: Vec::new(),
+        };
+        Request::Group(vec![member(transfer), member(fee)])
+    });
+}
+
+/// Two payments need the same money. The earlier is sent as `first` has it, and the later comes first after the pause.
+fn pay_through_a_pause(first: impl Fn(Transfer) -> Request) {
     let payer = "2".parse().unwrap();
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    let funds = Transfer::new("2:funds".parse().unwrap(), Kind::Issue, Amount(1));
+    let funds = Transfer::new("2:funds".parse().unwrap(), Kind::Issue, Amount(11));
     let funds = Op::Post(funds, tollgate_ledger::Acceptance::Durable);
     for op in [Op::Begin(1, [0; 32], 0), Op::Open(vec![payer, "4".parse().unwrap()]), funds] {
         books.apply(&op, 0, &mut archive).unwrap();
@@ -116,8 +138,11 @@ fn a_payment_that_a_pause_has_put_off_is_not_passed_once_the_doubling_is_called_
     let leader = &mut Leader::new(cx, 0, 1, (0, 1), &Settings::default());
     let pay = |leader: &mut Leader, cx: &mut Context, key| {
         let id = format!("2:{key}").parse().unwrap();
-        let transfer = Transfer::new(id, Kind::Payment("4".parse().unwrap()), Amount(1));
-        submit(leader, cx, caller(key), transfer, Tier::Safe, false, Vec::new())
+        let transfer = Transfer::new(id, Kind::Payment("4".parse().unwrap()), Amount(10));
+        match key {
+            1 => leader.serve(cx, caller(key), first(transfer)),
+            _ => submit(leader, cx, caller(key), transfer, Tier::Safe, false, Vec::new()),
+        }
     };
     leader.pause(cx.now, cx.books, 1, Box::default());
     for key in [1, 2, 1, 2] {
@@ -126,15 +151,38 @@ fn a_payment_that_a_pause_has_put_off_is_not_passed_once_the_doubling_is_called_
         review_waiting(leader, cx);
     }
     leader.end_pause(cx.now, cx.books, ReshardStep::Resume(1));
-    for key in [2, 1] {
-        cx.now += Duration::from_millis(10);
-        pay(leader, cx, key).unwrap();
-        review_waiting(leader, cx);
-    }
-    let paid = leader.commons.proposer.queued().iter().filter_map(|op| {
-        if let Op::Post(transfer, _) = op { Some(transfer.id.to_string()) } else { None }
+    pay(leader, cx, 2).unwrap();
+    review_waiting(leader, cx);
+    assert_eq!(leader.commons.proposer.queued(), []);
+    cx.now += Duration::from_millis(10);
+    pay(leader, cx, 1).unwrap();
+    review_waiting(leader, cx);
+    let proposed = format!("{:?}", leader.commons.proposer.queued());
+    assert!(proposed.contains("2:1") && !proposed.contains("Reject"), "{proposed}");
+}
+
+/// Bug 677.
+#[test]
+fn a_withdrawal_does_not_end_the_place_of_another_gateways_resend() {
+    use tollgate_wire::Trial;
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        let payment = |key: &str| {
+            Transfer::new(key.parse().unwrap(), Kind::Payment("1".parse().unwrap()), Amount(1))
+        };
+        let row = payment("2:row");
+        let mut send = |session, trial: Trial| {
+            let (caller, after) = (Caller { session, ..caller(0) }, trial.to_after(&row.id));
+            submit(leader, cx, caller, row.clone(), Tier::Safe, false, after).ok();
+            cx.now += Duration::from_millis(1);
+            review_waiting(leader, cx);
+            leader.transfers.has_place(&row)
+        };
+        for session in [1, 2] {
+            send(session, Trial::Opening);
+            assert!(send(session, Trial::First));
+        }
+        assert_eq!([1, 2].map(|session| send(session, Trial::Withdrawal)), [true, false]);
     });
-    assert_eq!(Vec::from_iter(paid), ["2:1"]);
 }
 
 #[test]

@@ -132,8 +132,9 @@ impl Transfers {
             commons.proposer.mark_urgent();
             return Err(Refusal::Undecided);
         }
-        self.check_load(cx, commons)
-            .inspect_err(|_| new().for_each(|(_, it)| self.note_refused(cx, it)))?;
+        self.check_load(cx, commons).inspect_err(|_| {
+            new().for_each(|(at, _)| self.put_off(cx, commons, &group.members[at]))
+        })?;
         match cancelled.first() {
             Some(_) if cx.books.is_recovering() => {
                 return Err(Refusal::Recovering(Reason::Cancelled));

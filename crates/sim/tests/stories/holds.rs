@@ -35,7 +35,7 @@ stories! {
         {A_CAPTURE_FILLS_THE_WINDOW}
         begin to capture alice:1 bob 10 fast keep
         begin to void alice:1
-        capture alice:1 bob 10 fast keep   => refused, FundsPending
+        capture alice:1 bob 10 fast keep   => refused, FundsReserved
         void alice:1                       => voided, 40 released
     "
     a_capture_of_an_uncommitted_hold_is_judged_by_its_expiry: "

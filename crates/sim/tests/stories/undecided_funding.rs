@@ -176,23 +176,29 @@ stories! {
     "
 }
 
-/// Bug 612. If they did, two batches that hold up each other's fundings would both give up, at every resend.
+/// Bug 612. If lines did not, two batches that hold up each other's fundings would both give up, at every resend.
+/// If one line's payments did, later ones would take the money of earlier ones.
 #[test]
-fn payments_that_wait_behind_rows_do_not_all_give_up_at_the_same_time() {
-    let is_waiting = |key: &u32| {
+fn payments_behind_rows_give_up_together_at_a_time_that_differs_for_each_sending() {
+    let holds = |delay_ms: u32, heard: &str| {
         let story = format!(
             "fund bob 50; fund carol 1
+            wait {delay_ms}ms
             pay bob carol 100 safe trial => refused, FundsPending
-            send bob carol 50 safe as tea{key}
+            send bob carol 20 safe ; send bob carol 20 safe ; send bob carol 20 safe
             wait 700ms
-            heard bob:tea{key} => nothing
+            heard bob:2 => {heard}
+            heard bob:3 => {heard}
+            heard bob:4 => {heard}
             wait 600ms
-            heard bob:tea{key} => refused, FundsPending"
+            heard bob:4 => refused, FundsPending"
         );
         std::panic::catch_unwind(|| tollgate_sim::tell(&story)).is_ok()
     };
-    let waiting = (0..30).filter(is_waiting).count();
-    assert!((5..=25).contains(&waiting), "{waiting} of 30 still wait after 700 ms");
+    let count = |heard| (1..=30).filter(|&delay_ms| holds(delay_ms, heard)).count();
+    let (waiting, refused) = (count("nothing"), count("refused, FundsPending"));
+    assert_eq!(waiting + refused, 30);
+    assert!(waiting.min(refused) >= 5, "{waiting} of 30 still wait after 700 ms");
 }
 
 /// What is left of bug 676. The money comes before the later batch's row has its place.

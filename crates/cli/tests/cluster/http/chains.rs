@@ -328,6 +328,8 @@ async fn nor_do_the_rows_of_a_caller_that_has_hung_up() {
     }
     assert_eq!(decide(&http, &[row("tea", bob, shop, 10)]).await, ["completed"]);
     assert!(began.elapsed().as_secs() < 5);
+}
+
 /// Bug 612. The loan names a payment that was never sent, so it is put off at once, as if by another batch.
 #[tokio::test]
 async fn batches_whose_fundings_are_put_off_are_answered_at_different_times() {
