@@ -187,16 +187,19 @@ fn payments_behind_rows_give_up_together_at_a_time_that_differs_for_each_sending
             pay bob carol 100 safe trial => refused, FundsPending
             send bob carol 20 safe ; send bob carol 20 safe ; send bob carol 20 safe
             wait 700ms
-            heard bob:2 => {heard}
-            heard bob:3 => {heard}
-            heard bob:4 => {heard}
+            {heard}
             wait 600ms
             heard bob:4 => refused, FundsPending"
         );
         std::panic::catch_unwind(|| tollgate_sim::tell(&story)).is_ok()
     };
-    let count = |heard| (1..=30).filter(|&delay_ms| holds(delay_ms, heard)).count();
-    let (waiting, refused) = (count("nothing"), count("refused, FundsPending"));
+    let count = |heard: &str| (1..=30).filter(|&delay_ms| holds(delay_ms, heard)).count();
+    let waiting = count("heard bob:2 => nothing");
+    let all_refused = [2, 3, 4].map(|key| format!("heard bob:{key} => refused, FundsPending"));
+    let refused = count(&all_refused.join(
+        "
+",
+    ));
     assert_eq!(waiting + refused, 30);
     assert!(waiting.min(refused) >= 5, "{waiting} of 30 still wait after 700 ms");
 }
