@@ -847,3 +847,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [682](bugs/bug-682-gateway-refused-a-force-token.md) | A gateway refused a token that has only `force` |
 | [683](bugs/bug-683-dashboard-missed-events.md) | The dashboard missed a rejected issue's step, and a reference that ends in a space |
 | [684](bugs/bug-684-after-told-of-strangers.md) | `after` told a tied token whether a stranger's ID was decided |
+| [679](bugs/bug-679-stop-abandoned-a-message.md) | A webhook that was stopped forgot a message that had arrived |

@@ -312,6 +312,22 @@ def test_each_payment_counts_once_after_a_restore(folder, doubles, receiver, sta
             assert credited(receiver) == 1024 + 255
 
 
+def test_a_stop_waits_for_the_answer_to_a_message_that_is_under_way(dev, receiver, start):
+    """Bug 679. After a restore, its repeat could have another ID."""
+    payer, payee = dev.wallet(0, 3), dev.wallet(0)
+    words = receiver.url, f"--wallet={payee}", "--types=any_credit"
+    webhook = start(*words)
+    receiver.answer = lambda _: (webhook.terminate(), time.sleep(0.3), (200, {}))[-1]
+    pay(dev, payer, payee, 1)
+    assert webhook.wait(PATIENCE_S) == 0
+
+    receiver.answer = lambda _: (200, {})
+    start(*words)
+    pay(dev, payer, payee, 2)
+    until(lambda: 2 in receiver.amounts())
+    assert len(receiver.attempts) == 2
+
+
 def test_a_shard_keeps_its_halves_through_a_restore(receiver, start, tmp_path):
     words = receiver.url, "--types=any_credit", "--from-start", "--shard=0"
     with Fleet(BINARY, tmp_path) as fleet:

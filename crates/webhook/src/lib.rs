@@ -27,7 +27,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 pub use receiver::Receiver;
 pub use signature::Secrets;
-use tokio::task::JoinSet;
+use tokio::{sync::RwLock, task::JoinSet};
 use tollgate_client::Client;
 use tollgate_gateway::{
     api::{Code, EventType, Problem},
@@ -45,6 +45,8 @@ use crate::{
 
 /// After a crash, what was delivered in about this long is delivered again.
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a stop waits for the receiver to answer the messages that are under way.
+const STOP_WAIT: Duration = Duration::from_secs(3);
 
 /// How often the replicas are asked where they are.
 const MOVES_INTERVAL: Duration = Duration::from_secs(2);
@@ -110,16 +112,29 @@ pub async fn run(
     let is_filtered = selection.is_filtered(&types);
     let composer = Composer { naming, is_filtered, wallet, types, batch };
     let (delivered, batch_limit) = (Mutex::new(cursor), AtomicUsize::new(usize::MAX));
-    let webhook =
-        Arc::new(Webhook { client: client.clone(), receiver, composer, delivered, batch_limit });
+    let webhook = Arc::new(Webhook {
+        client: client.clone(),
+        receiver,
+        composer,
+        delivered,
+        batch_limit,
+        sending: RwLock::new(()),
+    });
     let mut shards: JoinSet<_> =
         followers.into_iter().map(|it| webhook.clone().follow(it)).collect();
     shards.spawn(follow_moves(client.clone()));
-    let mut stop = pin!(stop);
+    let mut stop = pin!(async {
+        stop.await;
+        tokio::time::timeout(STOP_WAIT, webhook.sending.write()).await
+    });
     loop {
         let end = tokio::select! {
             () = tokio::time::sleep(SAVE_INTERVAL) => None,
-            () = &mut stop => Some(Ok(())),
+            // Nothing more may be sent, since the cursor would not have it.
+            _is_alone = &mut stop => {
+                shards.shutdown().await;
+                Some(Ok(()))
+            }
             Some(ended) = shards.join_next() => match ended? {
                 Ok(followers) => {
                     followers.into_iter().for_each(|it| _ = shards.spawn(webhook.clone().follow(it)));
@@ -162,6 +177,8 @@ struct Webhook {
     delivered: Mutex<StreamCursor>,
     /// Half of the smallest batch that the receiver has found too large.
     batch_limit: AtomicUsize,
+    /// Shared by the messages that are under way, until the cursor has passed them.
+    sending: RwLock<()>,
 }
 
 impl Webhook {
@@ -178,6 +195,7 @@ impl Webhook {
                 unsent.extend(self.composer.split(message, limit).into_iter().rev());
                 continue;
             }
+            let _sending = self.sending.read().await;
             match self.receiver.deliver(&message).await? {
                 Delivery::Taken => self.delivered().advance(shard, message.through),
                 Delivery::TooLarge => {
