@@ -175,6 +175,7 @@ in the repository.
 | [earlier-figures](earlier-figures.md) | The measurements of earlier builds, as they were reported |
 | [figures-before-the-disks-core](figures-before-the-disks-core.md) | The figures of the next builds, among them those on ten and forty machines, and the run of an hour |
 | [drill-runs](drill-runs.md) | The runs of the drills on earlier builds, and how the messages of a cascade grow |
+| [contradictions](contradictions.md) | Nineteen places in which the documents disagreed, and how each was settled |
 | [review](review.md) | What a second reader found that the simulator could not, the tests that could not fail, and a record of every reading of a changed test |
 
 ## Bugs
