@@ -181,7 +181,7 @@ in the repository.
 ## Bugs
 
 One entry for each numbered bug: how it showed, its cause, its fix, its test and its cost. Bugs 1 to 51 were known at commit `22038bf`, and the rest were found while fixing those. The number 144 is not used.
-The manual lists [those that are still open](../docs/known-issues.md). See also [what no design can fix](no-fix.md), [what the fixes cost together](cost-of-the-fixes.md),
+The manual lists [those that are still open](../docs/known-issues.md). A bug without a note in brackets is fixed, though its entry may name a remainder. See also [the tests that are expected to fail](bugs/expected-failures.md), [what no design can fix](no-fix.md), [what the fixes cost together](cost-of-the-fixes.md),
 and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md).
 
 | bug | |
@@ -227,11 +227,11 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [38](bugs/bug-38-dead-claim.md) | The claim of a dead process stopped the real disk for good |
 | [39](bugs/bug-39-dead-shard-fills-desk.md) | Payments to dead shards made a healthy one refuse everything |
 | [40](bugs/bug-40-shrink-and-dead-machines.md) | `shrink` could not take out dead machines, and waited for one that died meanwhile |
-| [41](bugs/bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s |
-| [42](bugs/bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy |
+| [41](bugs/bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s (the rest is a requirement) |
+| [42](bugs/bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy (open) |
 | [43](bugs/bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
 | [43](bugs/bug-43-same-port.md) | Two moves picked one port, and both hung |
-| [43](bugs/bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met |
+| [43](bugs/bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met (the rest has no fix) |
 | [43](bugs/bug-43-slow-joiner.md) | A joiner that copied more slowly than its shard wrote never got its seat |
 | [43](bugs/bug-43-up-never-learns.md) | `up` never learnt the cluster file from its own replicas |
 | [44](bugs/bug-44-election-storm.md) | An overloaded host never calmed down |
@@ -358,7 +358,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [161](bugs/bug-161-restored-shard-began-early.md) | A restored shard could begin before all its replicas had started |
 | [162](bugs/bug-162-snapshot-of-another-cluster.md) | Another cluster's snapshot was believed if the log had nothing against it |
 | [163](bugs/bug-163-header-table-keeps-buffers.md) | 1,000 connections without a token kept 1.9 GB of a gateway |
-| [164](bugs/bug-164-joined-backup-was-restored.md) | A backup that joined two histories still passed, and was restored |
+| [164](bugs/bug-164-joined-backup-was-restored.md) | A backup that joined two histories still passed, and was restored (the rest has no fix) |
 | [165](bugs/bug-165-witness-had-not-met-its-leader.md) | A witness answered before it had met its leader, and then copied that leader's credit |
 | [166](bugs/bug-166-superseded-twin-as-a-witness.md) | A superseded twin made a majority for a witness's deposed leader |
 | [167](bugs/bug-167-log-read-back-slowly.md) | A leader that read its log back slowly was never replaced |
@@ -402,7 +402,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [205](bugs/bug-205-move-deleted-lost-commits.md) | `up` removed a moved seat's folder that held commits which its shard had lost |
 | [206](bugs/bug-206-log-only-witness-named-nobody.md) | After a power cut, one broken path to a log-only replica held up all the shards |
 | [207](bugs/bug-207-complete-index-believed-too-little.md) | A backfill believed too little of a peer's complete index |
-| [208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md) | A gateway that starts during an outage waited 2 s for the dead shard |
+| [208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md) | A gateway that starts during an outage waited 2 s for the dead shard (the rest has no fix) |
 | [209](bugs/bug-209-lineage-could-not-tell.md) | A backfill believed a peer whose lineage could not tell that its history was lost |
 | [210](bugs/bug-210-successor-asked-nobody.md) | A successor waited for a full replica, although a peer knew that it could skip |
 | [211](bugs/bug-211-later-row-overtakes-one-not-sent.md) | A batch's later row overtakes one that was not sent |
@@ -496,7 +496,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [300](bugs/bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
 | [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation |
 | [302](bugs/bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
-| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third |
+| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (fixed in part) |
 | [304](bugs/bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
 | [305](bugs/bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
 | [306](bugs/bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
@@ -533,21 +533,21 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) | A follower that skips the end of a reconciliation can make its shard reconcile again |
 | [337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) | A leader whose archive is stuck hands over to the slowest disk, and wins the lead back |
 | [338](bugs/bug-338-stray-block.md) | A misplaced block of the key index paid resends twice |
-| [339](bugs/bug-339-later-payment-takes-the-money.md) | A later payment took the money that an earlier one was waiting for |
+| [339](bugs/bug-339-later-payment-takes-the-money.md) | A later payment took the money that an earlier one was waiting for (partly open) |
 | [340](bugs/bug-340-late-unfreeze.md) | A late unfreeze undid a later freeze |
 | [341](bugs/bug-341-replicas-on-different-settings.md) | Replicas ran on different settings |
 | [342](bugs/bug-342-saved-cluster-file.md) | The saved cluster file had no checksum |
 | [343](bugs/bug-343-founded-again-on-the-first-day.md) | The start command founded a cluster again on its first day |
 | [344](bugs/bug-344-recovery-uses-up-ids.md) | The recovery after a restore used up IDs |
-| [345](bugs/bug-345-two-fast-clocks.md) | Two fast clocks of five set the shard's time |
+| [345](bugs/bug-345-two-fast-clocks.md) | Two fast clocks of five set the shard's time (the rest has no fix) |
 | [346](bugs/bug-346-rules-before-a-commit.md) | Holds and refunds had other rules before a commit |
 | [347](bugs/bug-347-false-asset-limit-and-refundable.md) | Redeemed assets counted as issued, and a returned refund stayed counted |
 | [348](bugs/bug-348-old-ticket-never-answered.md) | A ticket was never answered |
 | [349](bugs/bug-349-set-drops-a-weight.md) | `set` dropped an earlier weight |
 | [350](bugs/bug-350-period-differs-by-leader.md) | A complete period differed from leader to leader |
-| [351](bugs/bug-351-flipped-bit-in-a-leader.md) | A leader with a flipped bit completed an overdraft |
+| [351](bugs/bug-351-flipped-bit-in-a-leader.md) | A leader with a flipped bit completed an overdraft (the rest is a requirement) |
 | [352](bugs/bug-352-new-stream-began-in-the-past.md) | A new stream began in the past |
-| [353](bugs/bug-353-payroll-paid-again.md) | An edited payroll paid again |
+| [353](bugs/bug-353-payroll-paid-again.md) | An edited payroll paid again (the rest has no fix) |
 | [354](bugs/bug-354-payroll-misread-its-file.md) | A payroll exited with 0, though it had not paid what the file said |
 | [355](bugs/bug-355-payroll-lost-its-hold.md) | A half-paid payroll lost its held money |
 | [356](bugs/bug-356-payroll-reported-false-sums.md) | A payroll's sums and exit code were false |
@@ -557,7 +557,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [360](bugs/bug-360-forks-and-dropped-loops.md) | Forked children hung, and dropped loops were kept |
 | [361](bugs/bug-361-clients-misread-input.md) | Two clients misread what they did not understand |
 | [362](bugs/bug-362-quiet-reader-expired.md) | A quiet reader's cursor expired |
-| [363](bugs/bug-363-revert-untold-and-changing-ids.md) | A revert reached no stream, and a webhook's IDs changed |
+| [363](bugs/bug-363-revert-untold-and-changing-ids.md) | A revert reached no stream, and a webhook's IDs changed (the rest has no fix) |
 | [364](bugs/bug-364-untrue-refusals.md) | Five refusals and exit codes were untrue |
 | [365](bugs/bug-365-dashboard-showed-stale-data.md) | The dashboard paid twice, and showed old data as current |
 | [366](bugs/bug-366-tokens-outlived-their-end.md) | Tokens outlived their revocation and their expiry |
@@ -566,7 +566,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [369](bugs/bug-369-removed-gateway-got-tokens.md) | A removed machine's key still got tokens |
 | [370](bugs/bug-370-total-outage-pages-nobody.md) | A total outage paged nobody |
 | [371](bugs/bug-371-status-in-an-outage.md) | The status failed or lied during an outage |
-| [372](bugs/bug-372-healthy-with-an-expired-certificate.md) | The status was healthy while users could not pay |
+| [372](bugs/bug-372-healthy-with-an-expired-certificate.md) | The status was healthy while users could not pay (the rest has no fix) |
 | [373](bugs/bug-373-reverts-left-out.md) | The list of reverts left some out in silence |
 | [374](bugs/bug-374-exports-reconcile.md) | Under a retention, exports did not reconcile |
 | [375](bugs/bug-375-slow-backup-and-chains.md) | No backup over a slow link, and chains that did not restore |
@@ -617,18 +617,18 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [421](bugs/bug-421-webhook-waited-for-a-body.md) | A webhook waited for the body of each acceptance |
 | [422](bugs/bug-422-marker-drafts-stayed.md) | Drafts of marker files were never deleted |
 | [423](bugs/bug-423-backup-added-to-a-damaged-base.md) | An incremental backup added to a damaged base |
-| [424](bugs/bug-424-late-closing.md) | A wallet was closed after its closing had been refused |
+| [424](bugs/bug-424-late-closing.md) | A wallet was closed after its closing had been refused (the rest has no fix) |
 | [425](bugs/bug-425-socket-thread-took-a-wake-up.md) | The socket thread could take its loop's wake-up |
 | [426](bugs/bug-426-moved-before-saving.md) | A server could end as moved without saving the file that said so |
 | [427](bugs/bug-427-record-without-its-act.md) | The audit log could list an act that never happened |
 | [428](bugs/bug-428-dead-shard-stalled-a-shared-client.md) | Calls for a dead shard stalled a client's other calls |
 | [429](bugs/bug-429-log-filter-let-callers-in.md) | Any `TOLLGATE_LOG` let callers fill a gateway's log |
 | [430](bugs/bug-430-faults-without-the-root-token.md) | Any local program could inject faults into `dev --secure` |
-| [431](bugs/bug-431-record-older-than-the-listed-terms.md) | A shard that has missed about 4,000 elections of another stops with `books_disagree` |
+| [431](bugs/bug-431-record-older-than-the-listed-terms.md) | A shard that has missed about 4,000 elections of another stops with `books_disagree` (fixed in part) |
 | [432](bugs/bug-432-slow-machine-hid-its-strain.md) | A slow machine hid its own strain |
 | [433](bugs/bug-433-restore-refunds-completed-escrow.md) | A restore refunds a payment that had completed |
 | [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause |
-| [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` failed on healthy shards |
+| [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` failed on healthy shards (the rest has no fix) |
 | [436](bugs/bug-436-two-backlogs-never-drained.md) | Two backlogs that held a returned payment never drained |
 | [437](bugs/bug-437-hint-named-the-successor.md) | A hint named the successor of the leader that answered |
 | [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history |
@@ -640,7 +640,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [444](bugs/bug-444-retention-check-reached-one-gateway.md) | The check of a retention reached one gateway of ten |
 | [445](bugs/bug-445-power-cut-after-a-move.md) | After a power cut, a shard waited for a replica whose seat had moved |
 | [446](bugs/bug-446-stale-lots-stalled-a-shard.md) | A wallet with thousands of stale lots stalled its shard |
-| [447](bugs/bug-447-death-during-a-move.md) | One death just as a seat changes hands stopped a shard of three |
+| [447](bugs/bug-447-death-during-a-move.md) | One death just as a seat changes hands stopped a shard of three (fixed in part) |
 | [448](bugs/bug-448-recovered-payroll-paid-twice.md) | A recovered payroll paid twice |
 | [449](bugs/bug-449-overlapping-payrolls-paid-a-correction-twice.md) | Overlapping runs paid a corrected row twice |
 | [450](bugs/bug-450-extract-took-a-payrolls-money.md) | Another file spent or released a payroll's money |
@@ -670,7 +670,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [479](bugs/bug-479-second-url-failed-a-call.md) | A second URL made a call fail |
 | [470](bugs/bug-470-funded-chain-rejected.md) | A funded payment in a chain was rejected |
 | [471](bugs/bug-471-malformed-payroll-paid.md) | A malformed payroll was paid |
-| [473](bugs/bug-473-two-vacancies.md) | A replica vacated one seat, and was vacated itself |
+| [473](bugs/bug-473-two-vacancies.md) | A replica vacated one seat, and was vacated itself (partly open) |
 | [474](bugs/bug-474-refused-edit-stayed.md) | An edit that `up` had refused stayed in the folder |
 | [480](bugs/bug-480-refused-closing-forgot-others.md) | A refused closing made the wrong changes start over |
 | [481](bugs/bug-481-new-owner-after-a-reboot.md) | A new owner after a reboot stops every shard (open) |
@@ -679,7 +679,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [492](bugs/bug-492-activation-only-in-the-log.md) | `lost_after_ms` did nothing after a power cut just after finalizing |
 | [487](bugs/bug-487-decline-after-ended-transfer.md) | A decline waited for a transfer that had ended |
 | [488](bugs/bug-488-resend-in-flight.md) | An instant resend took two round trips |
-| [482 to 485](bugs/bug-482-485-fit-with-other-systems.md) | Webhooks, alerts, names, volumes and limits that did not fit other systems |
+| [482 to 485](bugs/bug-482-485-fit-with-other-systems.md) | Webhooks, alerts, names, volumes and limits that did not fit other systems (485 is open) |
 | [489](bugs/bug-489-offers-paced-by-leaders.md) | With one leader on a loop, onward spends waited |
 | [484 and 486](bugs/bug-484-486-browsers.md) | An `EventSource` gave up, and the dashboard paid again after a reload |
 | [493](bugs/bug-493-backup-during-a-recovery.md) | A backup from the middle of a recovery does not take the remaining events |
@@ -687,13 +687,13 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [495](bugs/bug-495-move-unheard-without-leaders.md) | After a power cut, a shard never heard that its seat had moved |
 | [496](bugs/bug-496-fork-among-forgotten-events.md) | A doubling ended streams that had caught up |
 | [497](bugs/bug-497-narrowed-cursor-repeats.md) | A cursor that was narrowed to a wallet repeated inherited events |
-| [498](bugs/bug-498-pause-without-shard-zero.md) | A doubling's pause lasts while shard 0 has no majority (fixed in part) |
+| [498](bugs/bug-498-pause-without-shard-zero.md) | A doubling's pause lasts while shard 0 has no majority (partly open) |
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
 | [501](bugs/bug-501-last-commits-without-a-majority.md) | The store lacks the last commits of a shard that lost its majority (no fix, and now named) |
 | [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
-| [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |
+| [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event (the rest has no fix) |
 | [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |
 | [507, 508](bugs/bug-507-508-history-in-a-lost-or-moved-store.md) | One lost object ended the list of history, and a restore from a copy could not read it |
 | [509](bugs/bug-509-payroll-waited-for-the-store.md) | A new payroll waited for the store |
@@ -711,10 +711,10 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [524](bugs/bug-524-cluster-file-from-before-a-doubling.md) | A cluster file from before a doubling broke incremental backups |
 | [525](bugs/bug-525-a-copied-store-counted-twice.md) | The guide's trial balance counted rows twice in a copied store |
 | [526](bugs/bug-526-holder-that-could-not-resign.md) | A holder that has rejoined while a peer was away could not resign |
-| [527](bugs/bug-527-repeat-forgotten-with-the-horizon.md) | A payroll was paid again under a second name |
+| [527](bugs/bug-527-repeat-forgotten-with-the-horizon.md) | A payroll was paid again under a second name (the rest has no fix) |
 | [528](bugs/bug-528-amendment-of-no-run.md) | An amendment of no run paid its file as new |
 | [529](bugs/bug-529-debit-called-paid.md) | A payroll called a row paid that then came back |
-| [530](bugs/bug-530-namesakes-shared-keys.md) | Two owners' runs of one name shared a payer's holds and keys |
+| [530](bugs/bug-530-namesakes-shared-keys.md) | Two owners' runs of one name shared a payer's holds and keys (the rest has no fix) |
 | [531](bugs/bug-531-declined-run-paid-later.md) | A run that had been given up was paid by a delayed request |
 | [532](bugs/bug-532-later-row-took-a-waiting-rows-money.md) | A later row of a batch took a waiting row's money |
 | [533](bugs/bug-533-sweep-and-old-refund-were-overtaken.md) | A later payment took a waiting sweep's money |
@@ -778,14 +778,14 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [590](bugs/bug-590-forgotten-owner-paid-again.md) | A forgotten `--owner` paid a payroll twice |
 | [591](bugs/bug-591-another-firms-row-called-paid.md) | At version 19, another firm's row was called paid |
 | [592](bugs/bug-592-repeat-from-another-payer-missed.md) | A repeat from another payer was missed |
-| [593](bugs/bug-593-delayed-amendment-undid-a-later-one.md) | A delayed `--amend` paid a row that a later amendment had removed |
+| [593](bugs/bug-593-delayed-amendment-undid-a-later-one.md) | A delayed `--amend` paid a row that a later amendment had removed (the rest has no fix) |
 | [594](bugs/bug-594-given-up-run-blocked-another.md) | A run that was given up blocked another owner's payroll |
 | [595](bugs/bug-595-amended-run-overloaded.md) | A large run got only 429s after several amendments |
 | [596](bugs/bug-596-row-in-escrow-held-up-a-later-one.md) | A row in escrow held up a later one that had its money |
 | [597](bugs/bug-597-busy-wallet-at-a-long-round-trip.md) | With slow peers, a busy wallet still could not be swept |
 | [598](bugs/bug-598-reverted-payments-revealed-a-balance.md) | Reverted payments revealed a capped wallet's balance |
 | [599](bugs/bug-599-hung-store-delayed-forced-payments.md) | A hung store delayed a rich wallet's forced payments |
-| [600](bugs/bug-600-rows-recovered-without-their-hold.md) | The last run made a payroll's rows without their run, and said nothing |
+| [600](bugs/bug-600-rows-recovered-without-their-hold.md) | The last run made a payroll's rows without their run, and said nothing (the rest has no fix) |
 | [601](bugs/bug-601-recovery-lends-an-ended-overdraft.md) | `recover` left a wallet in debt, and did not say so |
 | [602](bugs/bug-602-last-run-drops-whole-outcomes.md) | The last run left out whole outcomes behind an endless debit |
 | [603](bugs/bug-603-finalize-with-an-old-cluster-file.md) | `upgrade finalize` failed with a cluster file from before a doubling |
@@ -818,8 +818,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [637](bugs/bug-637-last-run-paid-a-later-attempt.md) | The last run paid a later attempt that had been retried |
 | [638](bugs/bug-638-namesake-in-a-dropped-payer.md) | An amendment missed a namesake in the payer that it dropped |
 | [639](bugs/bug-639-unfunded-run-is-no-namesake.md) | A run that lacked funds is no namesake |
-| [640](bugs/bug-640-recent-hold-left-out.md) | The last run leaves out a recent hold that has its money |
-| [641](bugs/bug-641-recent-refund-left-out.md) | The last run leaves out a recent refund that only its payee has recorded |
+| [640](bugs/bug-640-recent-hold-left-out.md) | The last run left out a recent hold that had its money |
+| [641](bugs/bug-641-recent-refund-left-out.md) | The last run left out a recent refund that only its payee had recorded |
 | [642](bugs/bug-642-recent-forced-payment-made-a-debt.md) | A recent forced payment put a wallet into debt, unnamed |
 | [643](bugs/bug-643-retry-from-another-payer.md) | The last run paid a row that another payer had retried |
 | [644](bugs/bug-644-typescript-dropped-kept.md) | TypeScript's events dropped `kept` |
@@ -831,21 +831,22 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [650](bugs/bug-650-store-test-on-a-crowded-machine.md) | A test of the store failed on a crowded machine |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
 | [656](bugs/bug-656-recycled-segment-looked-backdated.md) | A recycled segment could look backdated after a power cut |
-| [660](bugs/bug-660-no-route-within-a-shard.md) | Two replicas with no route within their shard stopped every shard after a power cut |
+| [660](bugs/bug-660-no-route-within-a-shard.md) | Two replicas with no route within their shard stopped every shard after a power cut (fixed in part) |
 | [661](bugs/bug-661-receipt-in-an-asset-was-not-found.md) | An unapplied payment in an asset held up a rebooted shard |
 | [662](bugs/bug-662-skip-undid-a-reconciliation.md) | A replica that skipped made its shard reconcile again |
 | [670](bugs/bug-670-dev-lost-its-ports.md) | `dev` hung where its ports were ephemeral ones |
 | [671](bugs/bug-671-trial-in-doubt-was-resent-for-ever.md) | A failover or a doubling left a funded row unpaid |
 | [672](bugs/bug-672-called-off-doubling-reordered-rows.md) | A doubling that was called off reordered a payer's payments |
-| [673](bugs/bug-673-later-row-passed-a-refused-row.md) | A later row spent what a refused row needed |
+| [673](bugs/bug-673-later-row-passed-a-refused-row.md) | A later row spent what a refused row needed (partly open) |
 | [674](bugs/bug-674-later-request-of-a-batch-passed-a-row.md) | A client's later request spent what an undecided row needed |
 | [675](bugs/bug-675-hung-up-batch-kept-its-places.md) | A batch whose caller had hung up held up its wallets |
 | [676](bugs/bug-676-trial-took-another-batchs-money.md) | A row was paid with the money of a later batch's row (partly open) |
 | [677](bugs/bug-677-stale-withdrawal.md) | A withdrawal ended the places of its batch's resend |
 | [678](bugs/bug-678-typescript-batch-ended-at-a-403.md) | TypeScript's batch ended at a request whose rows were all forbidden |
+| [679](bugs/bug-679-stop-abandoned-a-message.md) | A webhook that was stopped forgot a message that had arrived |
 | [680](bugs/bug-680-clients-dropped-fields.md) | The clients dropped fields of events and answers |
 | [681](bugs/bug-681-tied-webhook-after-a-restore.md) | A webhook with a tied token could not go on after a restore |
 | [682](bugs/bug-682-gateway-refused-a-force-token.md) | A gateway refused a token that has only `force` |
 | [683](bugs/bug-683-dashboard-missed-events.md) | The dashboard missed a rejected issue's step, and a reference that ends in a space |
 | [684](bugs/bug-684-after-told-of-strangers.md) | `after` told a tied token whether a stranger's ID was decided |
-| [679](bugs/bug-679-stop-abandoned-a-message.md) | A webhook that was stopped forgot a message that had arrived |
+| [no number](bugs/three-differences-between-clients.md) | Three faults in the Python and TypeScript clients |

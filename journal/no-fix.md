@@ -80,9 +80,9 @@ The answer promises no more than any `tentative`: its ticket ends `reverted`, an
 
 **A late freeze or unfreeze can undo a later one.** Let a wallet be unfrozen and then frozen, and let `{"frozen": false}` arrive. In one history it is a sending of the first call that TCP has held up, and in the other it is a new call. The cluster gets the same bytes at the same times.
 It must obey the second, since released clients can send nothing else, and any gateway or leader may be `288e0d4b` or go back to it. So it obeys the first.
-Calls whose client, gateway and leaders all happen to be new could be protected, but no caller could rely on that. This is [bug 340](bugs/bug-340-late-unfreeze.md), and `a_late_freeze_undoes_no_unfreeze_before_version_18` is expected to fail.
+Calls whose client, gateway and leaders all happen to be new could be protected, but no caller could rely on that. This is [bug 340](bugs/bug-340-late-unfreeze.md). This release no longer serves at that version, so its test is gone.
 
-The same holds for a closing whose resend was refused ([bug 424](bugs/bug-424-late-closing.md)), and `nor_one_before_version_18` is expected to fail. In any version, a closing that is never sent again cannot be told from a slow one.
+The same holds for a closing whose resend was refused ([bug 424](bugs/bug-424-late-closing.md)). In any version, a closing that is never sent again cannot be told from a slow one.
 
 **A ticket of version 17 does not say whose it is.** `288e0d4b` may have made it, and the books cannot have recorded a payment that was lost. A token that the list has dropped then looks like a stranger's, which must change nothing.
 And a reader that `288e0d4b` has revoked has the same record as a revoked payer, whose revert must be told. This is the rest of [bug 363](bugs/bug-363-revert-untold-and-changing-ids.md), and `so_does_one_from_before_version_18` is expected to fail.
