@@ -111,7 +111,7 @@ The changes were not timed apart, but the servers' logs show each step, in ms:
 
 So 25 times the history made the pause no longer. That is still far less than the 30 GB that the empty tables stood for.
 
-**What still grows.** Each half checks its snapshot file, at 7 bytes a wallet, which is most of the loading. Holds, freezes and bounds are still halved on the loop. A server that was down at the decision, or crashes before the halves' first snapshots, decodes both, so a doubling still demands the memory for twice the wallets.
+**What still grows.** Each half checks its snapshot file, at 7 bytes a wallet, which is most of the loading. Holds, freezes and bounds are still halved on the loop. A server that was down at the decision, or crashes before the halves' first snapshots (which are due within 10 s), decodes both, so a doubling still demands the memory for twice the wallets.
 
 **The check of the disk** left out the table of events that is not full, which one half must copy, and the runs of the index. With hundreds of small shards those were most of the need, so a doubling could fill the disk.
 

@@ -16,6 +16,8 @@ from types import SimpleNamespace
 import httpx
 import pytest
 from conftest import BINARY, PATIENCE_S, dev_cluster
+from released.cluster import wait_until
+from released.fleet import Fleet
 from test_webhook import SECRET, Receiver, crash, serving, until
 
 from tollgate import Row, new_key, wallet_number
@@ -422,3 +424,17 @@ def test_a_change_of_families_waits_for_the_end_of_a_pause(families):
         [in_force] = [it for it in reports if it["name"] == "families"]
         # Four shards do not divide two families.
         assert (command.returncode == 0) == (in_force["value"] == str(families)) == (families == 4)
+
+
+def test_idle_halves_soon_save_snapshots_of_their_own(tmp_path):
+    """Bug 695."""
+    with Fleet(BINARY, tmp_path) as fleet:
+        fleet.init("--shards=1")
+        fleet.up("--found")
+        fleet.wait_until_healthy()
+        fleet.run("reshard")
+
+        def links():
+            return [it.stat().st_nlink for it in tmp_path.glob("?/server/*/snapshot")]
+
+        wait_until("no two share a snapshot", lambda: links() == [1] * 6)

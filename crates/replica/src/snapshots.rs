@@ -84,7 +84,7 @@ impl Snapshots {
 
     /// An entry has been applied, so the log is feeding us and there is nothing to fetch.
     pub fn note_applied(&mut self, bytes: usize, ops: &[Op]) {
-        self.schedule.note_applied(bytes, ops.iter().map(Op::work).sum());
+        self.schedule.note_applied(bytes, ops.iter().map(schedule::work).sum());
         (self.search, self.fetch, self.compared, self.patience) = Default::default();
         self.disk_patience = PIECE_TIMEOUT;
     }

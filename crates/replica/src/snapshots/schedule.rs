@@ -7,6 +7,7 @@
 
 use std::time::{Duration, Instant};
 
+use tollgate_ledger::{Op, ReshardStep};
 use tollgate_wire::Node;
 
 /// What an entry is taken to cost beyond its data and its ops, so that empty ones count too.
@@ -22,6 +23,12 @@ const PAUSE: Duration = Duration::from_secs(10);
 /// How many different limits replicas have, and a step that spreads consecutive shards over them.
 const STAGGER_STEPS: u64 = 256;
 const STAGGER_STRIDE: u64 = 159;
+
+/// What an op costs a start. Until a half has its own snapshot, it decodes and halves all of its parent's books.
+#[inline]
+pub(super) fn work(op: &Op) -> usize {
+    if matches!(op, Op::Reshard(ReshardStep::Halve { .. })) { u32::MAX as usize } else { op.work() }
+}
 
 pub(super) struct Schedule {
     snapshot_bytes: u64,
