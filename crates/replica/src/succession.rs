@@ -10,7 +10,7 @@ use std::{
 };
 
 use tollgate_consensus::{Bequeathed, Consensus, Position, Recovering};
-use tollgate_ledger::{Archive, Batch, Op};
+use tollgate_ledger::{Archive, Batch, Books, Op};
 use tollgate_shard::Leader;
 use tollgate_wire::{Cluster, Introduction, LogEnd, Node, Placement, Seat};
 
@@ -20,6 +20,7 @@ use crate::{
     local::Local,
     message::Body,
     moves::{self, Kept, Verdict},
+    recovery::short_nonce,
 };
 
 /// A replaced replica's folder is asked about within seconds, so few terms can have ended since.
@@ -46,8 +47,8 @@ pub(crate) struct Succession {
     seated_at: Option<Instant>,
     /// That of its shard, in the last cluster file that it has taken up.
     joining_version: u32,
-    /// The last entry that it has applied of each recent leader but the latest. The log and the
-    /// lineage forget those too soon.
+    /// The last entry that it has applied of each recent leader but the latest. The books
+    /// list only the leaders whose successors have begun to serve.
     earlier_terms: VecDeque<Position>,
     /// The joiner for its own seat, as the last move that it has applied names it.
     pub logged_joiner: Option<Placement>,
@@ -188,10 +189,16 @@ impl Succession {
 
     /// Whether it is sure to have applied every entry of another replica's log. That takes an entry
     /// of the same leader at or after its end, since a leader only ever appends.
-    pub fn has_applied(&self, LogEnd { term, index, nonce }: LogEnd, applied: Position) -> bool {
+    pub fn has_applied(
+        &self,
+        LogEnd { term, index, nonce }: LogEnd,
+        applied: Position,
+        books: &Books,
+    ) -> bool {
         let end = Position { term, index, nonce };
         let mut applied = self.earlier_terms.iter().chain([&applied]);
         applied.any(|ours| ours.has_leader_of(end) && ours.index >= index)
+            || books.last_index_of((term, short_nonce(nonce))) >= Some(index)
     }
 
     /// No joiner copies commits that the shard has lost. Call this before consensus may hear of a

@@ -248,7 +248,9 @@ impl<A: Archive> Replica<A> {
                     "generation {generation} does not serve here"
                 )));
             }
-            Request::Serves(_, end) if !self.succession.has_applied(end, self.applied) => {
+            Request::Serves(_, end)
+                if !self.succession.has_applied(end, self.applied, self.books()) =>
+            {
                 return Err(Refusal::Invalid(
                     "its shard may have lost that log's last entries".into(),
                 ));

@@ -480,16 +480,30 @@ fn nor_is_that_of_a_replica_which_hears_of_the_move_first() {
         replayed.replay();
         polled.poll(polled.now, 0, &mut Output::default());
         assert_eq!(
-            replayed.succession.has_applied(end, replayed.applied),
-            polled.succession.has_applied(end, polled.applied)
+            replayed.succession.has_applied(end, replayed.applied, replayed.books()),
+            polled.succession.has_applied(end, polled.applied, polled.books())
         );
-        polled.succession.has_applied(end, polled.applied)
+        polled.succession.has_applied(end, polled.applied, polled.books())
     };
     assert!(is_removed(&[first; 3], 3));
     assert!(is_removed(&[first, first, first, second], 4));
     assert!(!is_removed(&[first; 3], 2));
     assert!(!is_removed(&[first, first, second, second], 4));
     assert!(!is_removed(&[namesake; 4], 4));
+}
+
+/// Bug 694. The holder has restarted from a snapshot of a later term.
+#[test]
+fn the_books_prove_that_a_folder_of_an_earlier_term_is_needless() {
+    let end = with_log(&[(1, 10); 3], 2).log_end().unwrap();
+    for (nonce, last, is_removed) in [(10, 3, true), (10, 2, false), (11, 3, false)] {
+        let mut holder = with_log(&[], 0);
+        let nonce = crate::recovery::short_nonce(nonce);
+        let succeed = Op::Succeed(tollgate_ledger::Stretch { term: 1, nonce, end: Some(last) });
+        holder.state.books.apply(&succeed, 0, &mut MemoryArchive::default()).unwrap();
+        let applied = Position { term: 2, index: 9, nonce: 20 };
+        assert_eq!(holder.succession.has_applied(end, applied, holder.books()), is_removed);
+    }
 }
 
 #[test]
