@@ -37,4 +37,4 @@ pub use remote::Remote;
 pub use reshape::{Pace, Reshaper};
 pub use spawner::{die_with_supervisor, is_supervised, raise_open_files_limit};
 pub use supervisor::{Launch, Supervisor};
-pub use survey::latest_cluster;
+pub use survey::{latest_cluster, machine_at_its_reserve};

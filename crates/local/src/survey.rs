@@ -1,11 +1,14 @@
 //! What some replicas say of themselves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, bail, ensure};
 use futures::{
     StreamExt,
-    future::{join_all, ready},
+    future::{join_all, ready, select_all},
     stream,
 };
 use rand::seq::SliceRandom;
@@ -14,8 +17,11 @@ use tollgate_client::{Client, Options};
 use tollgate_ledger::Versions;
 use tollgate_wire::{Cluster, Node, Placement, ReplicaStatus, Reply, Request, Role, upgrade};
 
+use crate::placement::nodes_on;
+
 /// With a process for each replica, some of a machine's may be down while others run.
 pub(crate) const SAMPLE_PER_MACHINE: usize = 3;
+const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The statuses of those of `nodes` that answer.
 pub(crate) async fn statuses(
@@ -27,6 +33,22 @@ pub(crate) async fn statuses(
         _ => None,
     };
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// Waits until some machine's disk is down to its reserve, and gives its name.
+pub async fn machine_at_its_reserve(client: &Client) -> String {
+    let cluster = client.cluster();
+    let watch = async |name: &String| {
+        for node in nodes_on(&cluster, name).into_iter().cycle() {
+            let room = statuses(client, [node]).await.pop().and_then(|it| it.room);
+            if room.is_some_and(|it| it.disk.free_bytes < it.disk.reserve_bytes) {
+                return name.clone();
+            }
+            sleep(DISK_WATCH_INTERVAL).await;
+        }
+        std::future::pending().await
+    };
+    select_all(cluster.machines.iter().map(|it| Box::pin(watch(&it.name)))).await.0
 }
 
 /// The status of the joiner for `node`, if there is one and it answers. It knows only the root token.

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tollgate_backup::{Later, StoreMoment};
 use tollgate_client::Forks;
-use tollgate_local::Remote;
+use tollgate_local::{Remote, machine_at_its_reserve};
 use tollgate_recovery::{Input, Mode, Plan};
 
 use self::{
@@ -114,7 +114,13 @@ pub async fn run(
     let records = plan.runs();
     restored.paid_rows = PaidRows::new(unrecorded, &records);
     let mut refused_runs = runs::send(&client, records).await?;
-    let mut report = tollgate_recovery::recover(&mut restored, &plan, mode).await?;
+    let mut report = tokio::select! {
+        report = tollgate_recovery::recover(&mut restored, &plan, mode) => report?,
+        name = machine_at_its_reserve(&client) => bail!(
+            "the recovery has stopped, because the disk of machine {name} is down to its reserve. Make room \
+             there, and run this again to carry on"
+        ),
+    };
     if has_stood_still && !past_gaps {
         report.count_as_old();
     }
