@@ -1,6 +1,7 @@
 """Moves and repairs on disks with little room never harm the replicas that serve there."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from released.fleet import SUBNET, Fleet
 from tollgate import new_key
 
 MIB = 2**20
+PAYMENT = {"from": 1, "to": 2, "amount": 1}
 
 
 class SmallDisks(Fleet):
@@ -47,7 +49,7 @@ class SmallDisks(Fleet):
         with (self.disk(name) / "ballast").open("wb") as ballast:
             os.posix_fallocate(ballast.fileno(), 0, (self.free_mib(name) - mib) * MIB)
 
-    def found_with_history(self, payments):
+    def found_with_history(self, payments, one=PAYMENT, after_funding=lambda: None):
         """One shard on three machines. A thousand payments take about 200 KiB."""
         self.init("--shards=1", "--set=snapshot_bytes=4000000", "--set=copy_mib_per_s=50")
         for name in "abc":
@@ -56,9 +58,9 @@ class SmallDisks(Fleet):
         with self.client() as ledger:
             ledger.open_wallets([1, 2])
             ledger.issue(key=new_key(), to=1, amount=payments)
+        after_funding()
         with self.connect() as gateway:
             for first in range(0, payments, 5000):
-                one = {"from": 1, "to": 2, "amount": 1}
                 keys = range(first, first + 5000)
                 batch = [one | {"key": f"k{n}", "reference": os.urandom(64).hex()} for n in keys]
 
@@ -114,3 +116,40 @@ def test_a_damaged_history_is_copied_again_in_the_room_that_it_had(tmp_path):
         fleet.wait_until_healthy()
         log = (fleet.disk("c") / "data/logs/server.log").read_text()
         assert "will be rebuilt from peers" in log and "No space left" not in log
+
+
+def test_a_copy_needs_room_for_its_holds_and_not_only_for_its_history(tmp_path):
+    """Bug 690."""
+    with SmallDisks(tmp_path) as fleet:
+        fleet.found_with_history(150_000, {"kind": "hold", "from": 1, "amount": 1})
+        fleet.leave_free("d", 75)
+        spec = f"d={SUBNET}.4:18400"
+        fleet.kill_command(["move", "0.0", "--to", spec], lambda: "d" in fleet.machines)
+        fleet.start("d")
+        assert "no room on machine d" in fleet.refusal(1, "move", "0.0", "--to=d")
+        assert fleet.holder(0) != "d" and fleet.free_mib("d") >= 70
+        (fleet.disk("d") / "ballast").unlink()
+        fleet.run("move", "0.0", "--to=d")
+
+
+def test_recover_stops_at_a_disks_reserve_and_carries_on_with_room(tmp_path):
+    """Bug 693."""
+    with SmallDisks(tmp_path) as fleet:
+        fleet.found_with_history(150_000, after_funding=lambda: fleet.run("backup", "old"))
+        fleet.run("export", "events")
+        fleet.stop()
+        for name in "abc":
+            shutil.rmtree(fleet.disk(name) / "data")
+        shutil.rmtree(tmp_path / "secrets")
+        (tmp_path / "cluster.toml").unlink()
+        fleet.init("--restore=old")
+        for name in "abc":
+            fleet.run("restore", "old", f"--machine={name}", f"--dir={fleet.disk(name)}/data")
+            fleet.start(name)
+        fleet.wait_until_healthy()
+        fleet.leave_free("c", 35)
+        assert "machine c is down to its reserve" in fleet.refusal(1, "recover", "events")
+        (fleet.disk("c") / "ballast").unlink()
+        wait_until("it has noticed", lambda: fleet._try("recover", "events").returncode == 0)
+        with fleet.connect() as gateway:
+            assert gateway.get("/v1/wallets/2").json()["final"] == 150_000

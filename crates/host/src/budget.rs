@@ -15,6 +15,7 @@ use std::{
     },
 };
 
+use tollgate_ledger::Footprint;
 use tollgate_replica::{Allowance, FetchTurn, Room, Urgency, Usage};
 use tollgate_wire::{Node, RoomStatus};
 
@@ -61,7 +62,9 @@ pub(crate) struct Budget {
     request_bytes: Sum,
     size_in_wallets: Sum,
     wallets: Sum,
+    incoming_size_in_wallets: Sum,
     incoming_wallets: Sum,
+    incoming_page_bytes: Sum,
     frozen: Sum,
     snapshot_transfers: Sum,
     needed_snapshot_transfers: Sum,
@@ -115,8 +118,6 @@ impl Budget {
         if replicas == 1 {
             return Allowance { may_double, wallets_max, ..Allowance::UNLIMITED };
         }
-        let others = (self.wallets.get() + self.incoming_wallets.get())
-            .saturating_sub(own.usage.wallets + own.usage.incoming_wallets);
         let Pools { log_bytes, request_bytes, copies, .. } = self.pools;
         let has_turn =
             own.usage.fetch.is_some() && self.fetchers().first(copies).any(|it| it == node);
@@ -128,9 +129,7 @@ impl Budget {
             room: self.room(),
             may_double,
             wallets_max,
-            spare_wallets: wallets_max
-                .saturating_add(wallets_max / RoomStatus::OVERSHOOT as usize)
-                .saturating_sub(others),
+            neighbours: Some(self.neighbours_of(&own.usage)),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             snapshot_transfers: copies
@@ -144,12 +143,26 @@ impl Budget {
         }
     }
 
+    fn neighbours_of(&self, own: &Usage) -> Footprint {
+        let others =
+            |all: usize, has: usize, incoming| (all as u64).saturating_sub(has as u64 + incoming);
+        let size = self.size_in_wallets.get() + self.incoming_size_in_wallets.get();
+        let wallets = self.wallets.get() + self.incoming_wallets.get();
+        Footprint {
+            size_in_wallets: others(size, own.size_in_wallets, own.incoming.size_in_wallets),
+            wallets: others(wallets, own.wallets, own.incoming.wallets),
+            page_bytes: others(self.incoming_page_bytes.get(), 0, own.incoming.page_bytes),
+        }
+    }
+
     /// Holds can always have an eighth of the pool. Wallets never go away, and so would stop them for good.
     fn room(&self) -> Room {
         let size = self.size_in_wallets.get();
         if size < self.pools.wallets {
             Room::WalletsAndHolds
-        } else if size.saturating_sub(self.wallets.get()) < self.pools.wallets / 8 {
+        } else if size.saturating_sub(self.wallets.get())
+            < self.pools.wallets / RoomStatus::BUDGET_PER_HOLDS as usize
+        {
             Room::Holds
         } else {
             Room::Nothing
@@ -173,7 +186,11 @@ impl Budget {
         self.request_bytes.replace(old.usage.request_bytes, usage.request_bytes);
         self.size_in_wallets.replace(old.usage.size_in_wallets, usage.size_in_wallets);
         self.wallets.replace(old.usage.wallets, usage.wallets);
-        self.incoming_wallets.replace(old.usage.incoming_wallets, usage.incoming_wallets);
+        let (was, is) = (old.usage.incoming, usage.incoming);
+        self.incoming_size_in_wallets
+            .replace(was.size_in_wallets as usize, is.size_in_wallets as usize);
+        self.incoming_wallets.replace(was.wallets as usize, is.wallets as usize);
+        self.incoming_page_bytes.replace(was.page_bytes as usize, is.page_bytes as usize);
         self.frozen.replace(old.usage.is_frozen.into(), usage.is_frozen.into());
         self.snapshot_transfers.replace(old.usage.snapshot_transfers, usage.snapshot_transfers);
         self.needed_snapshot_transfers
@@ -225,12 +242,16 @@ mod tests {
 
     const NODE: Node = Node { shard: 0, seat: 0 };
 
+    fn footprint(wallets: u64, page_bytes: u64) -> Footprint {
+        Footprint { size_in_wallets: wallets, wallets, page_bytes }
+    }
+
     /// A budget of 3,200 wallets, with replicas that have so many, and are copying so many.
     fn charged<const N: usize>(replicas: [(usize, usize); N]) -> [Allowance; N] {
         let budget = Budget::new(Pools { wallets: 3_200, ..Pools::default() });
-        let charges = replicas.map(|(wallets, incoming_wallets)| {
-            let usage =
-                Usage { wallets, size_in_wallets: wallets, incoming_wallets, ..Usage::default() };
+        let charges = replicas.map(|(wallets, incoming)| {
+            let incoming = footprint(incoming as u64, incoming as u64);
+            let usage = Usage { wallets, size_in_wallets: wallets, incoming, ..Usage::default() };
             let mut charge = Charge::default();
             budget.add_replica();
             budget.charge(NODE, &mut charge, usage);
@@ -248,6 +269,9 @@ mod tests {
     #[test]
     fn a_copy_gets_what_its_neighbours_and_their_copies_leave_of_the_budget() {
         let [_, first, second] = charged([(2_000, 0), (0, 1_000), (0, 0)]);
-        assert_eq!([first.spare_wallets, second.spare_wallets], [1_300, 300]);
+        assert_eq!(
+            [first.neighbours, second.neighbours],
+            [footprint(2_000, 0), footprint(3_000, 1_000)].map(Some)
+        );
     }
 }

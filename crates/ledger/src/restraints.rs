@@ -184,6 +184,11 @@ impl Restraints {
         self.expiries.len()
     }
 
+    /// The holds in an order that says nothing of them.
+    pub fn holds_by_hash(&self) -> impl Iterator<Item = &Hold> {
+        self.holds.values().flat_map(Trie::keys).map(|it| &*it.0)
+    }
+
     pub fn holds_by_expiry(&self, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         self.expiries.range(range).map(|(expiry, hold)| {
@@ -263,6 +268,10 @@ impl Restraints {
         } else {
             self.frozen.remove(&entry)
         };
+    }
+
+    pub fn frozen_count(&self) -> u64 {
+        self.frozen.len() as u64
     }
 
     pub fn frozen(&self) -> impl Iterator<Item = WalletId> {

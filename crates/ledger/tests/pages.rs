@@ -131,3 +131,22 @@ fn so_do_the_lineages_and_an_older_one_replaces_none() {
     assert_eq!(after.lineage(), [stretch(2, None), stretch(1, Some(9))]);
     assert_eq!(after.lineage_of(1), theirs);
 }
+
+/// Bugs 690 and 691.
+#[test]
+fn their_size_is_known_from_the_books_and_from_the_first_pages_whatever_they_hold() {
+    let hold = |key: u64| {
+        let (id, kind) = (format!("2:{key:064}").parse().unwrap(), Kind::Hold { expires_in_ms: 1 });
+        Op::Post(Transfer::new(id, kind, Amount(1)), Acceptance::Durable)
+    };
+    let holds = escrow(50_000).take(2).chain((1..=50_000).map(hold));
+    for books in [books(1, escrow(50_000)), books(1, holds)] {
+        let mut binder = Binder::default();
+        (0..PAGES / 8).for_each(|number| binder.add(&books.page(number)).unwrap());
+        let expected = binder.expected_footprint().unwrap();
+        let (bytes, size) = (sizes(&books).iter().sum::<usize>() as u64, books.size_in_wallets());
+        assert!(books.page_bytes().abs_diff(bytes) < bytes / 10);
+        assert!(expected.page_bytes.abs_diff(bytes) < bytes / 10);
+        assert!(expected.size_in_wallets.abs_diff(size) < size / 10 + 10);
+    }
+}

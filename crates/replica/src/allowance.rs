@@ -4,6 +4,7 @@
 //! gives it an [`Allowance`] before the next. An allowance only lowers the replica's own limits.
 
 use serde::{Deserialize, Serialize};
+use tollgate_ledger::Footprint;
 use tollgate_shard::Room;
 
 /// How much it matters that a replica copies a snapshot.
@@ -43,8 +44,9 @@ pub struct Allowance {
     pub may_double: bool,
     /// What its server's budget holds of all books together, or `usize::MAX` if there is no budget.
     pub wallets_max: usize,
-    /// How many wallets it may copy from a peer, while it has none.
-    pub spare_wallets: usize,
+    /// What the other replicas of its server have or are copying, if there are any. Its bytes are only those
+    /// that their copies have yet to write.
+    pub neighbours: Option<Footprint>,
     /// Whether it may freeze its books for a snapshot of its own.
     pub may_freeze: bool,
     /// Whether it may fetch a snapshot from a peer.
@@ -66,7 +68,7 @@ impl Allowance {
         room: Room::WalletsAndHolds,
         may_double: true,
         wallets_max: usize::MAX,
-        spare_wallets: usize::MAX,
+        neighbours: None,
         may_freeze: true,
         fetch: FetchTurn::Always,
         snapshot_transfers: usize::MAX,
@@ -86,8 +88,8 @@ pub struct Usage {
     pub size_in_wallets: usize,
     /// How much of that is wallets.
     pub wallets: usize,
-    /// About how many wallets it is copying, while it has none.
-    pub incoming_wallets: usize,
+    /// What its server is to keep free for the books that it is copying.
+    pub incoming: Footprint,
     /// Whether its books are frozen for a snapshot.
     pub is_frozen: bool,
     /// Set while it is fetching a snapshot, or has found a donor and waits to be allowed to.

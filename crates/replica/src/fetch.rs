@@ -36,7 +36,7 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::Position;
-use tollgate_ledger::{Archive, Binder, Fact, PAGES};
+use tollgate_ledger::{Archive, Binder, Fact, Footprint, PAGES};
 use tollgate_wire::Seat;
 
 use self::{gain::Gain, inbox::Inbox, messages::decode};
@@ -129,9 +129,9 @@ impl Fetch {
         Some((self.donor_last_event?.saturating_sub(self.compared.last_event), pages))
     }
 
-    /// About how many wallets the books on their way have, if that is known yet.
-    pub fn expected_wallets(&self) -> Option<u64> {
-        self.binder.as_ref()?.1.expected_wallets()
+    /// About how large the books on their way are, if that is known yet.
+    pub fn expected_footprint(&self) -> Option<Footprint> {
+        self.binder.as_ref()?.1.expected_footprint()
     }
 
     /// How long the next piece has been waiting for the donor's disk.

@@ -6,7 +6,7 @@ mod search;
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Archive, Books, Event, Op, PAGES};
+use tollgate_ledger::{Archive, Books, Event, Footprint, Op, PAGES};
 use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 
 use self::{schedule::Schedule, search::Search};
@@ -144,9 +144,9 @@ impl Snapshots {
         self.search.is_some() || self.fetch.is_some()
     }
 
-    /// About how many wallets the books on their way have, if that is known yet.
-    pub fn expected_wallets(&self) -> Option<u64> {
-        self.fetch.as_ref()?.expected_wallets()
+    /// About how large the books on their way are, if that is known yet.
+    pub fn expected_footprint(&self) -> Option<Footprint> {
+        self.fetch.as_ref()?.expected_footprint()
     }
 
     /// A peer's books that have yet to replace ours.

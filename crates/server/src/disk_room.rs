@@ -37,6 +37,7 @@ pub struct Reading {
 #[derive(Default)]
 struct Sizes {
     by_replica: BTreeMap<Node, u64>,
+    snapshots: BTreeMap<Node, u64>,
     /// The part of each that a copy of another half could link. None unless the server is shared.
     sealed: Option<BTreeMap<Node, u64>>,
     all_bytes: u64,
@@ -54,6 +55,7 @@ impl Reading {
             free_bytes: self.volume.free_bytes,
             reserve_bytes: self.reserve_bytes(),
             own_bytes: self.sizes.by_replica.get(&node).copied().unwrap_or(0),
+            snapshot_bytes: self.sizes.snapshots.get(&node).copied().unwrap_or(0),
             sealed_bytes: self.sizes.sealed.as_ref().map(|it| it.get(&node).copied().unwrap_or(0)),
         })
     }
@@ -63,7 +65,7 @@ impl Reading {
         self.room_of(Node::joiner(0)).map_or(0, DiskRoom::last_reserve_bytes)
     }
 
-    fn reserve_bytes(&self) -> u64 {
+    pub fn reserve_bytes(&self) -> u64 {
         let Sizes { all_bytes, largest_snapshot_bytes, .. } = *self.sizes;
         DiskRoom::reserve(all_bytes, largest_snapshot_bytes, self.volume.bytes)
     }
@@ -144,6 +146,7 @@ impl Watcher {
             let snapshot_bytes = folder.snapshot_bytes();
             let bytes = snapshot_bytes + folder.history_bytes();
             sizes.by_replica.insert(folder.node, bytes);
+            sizes.snapshots.insert(folder.node, snapshot_bytes);
             if let Some(sealed) = &mut sizes.sealed {
                 sealed.insert(folder.node, folder.sealed_bytes());
             }

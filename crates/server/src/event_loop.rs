@@ -148,7 +148,8 @@ impl EventLoop {
             }
             if self.shipments.is_due(now) {
                 self.shipments.poll(now, self.host.replicas_mut());
-                self.shelves.poll(now, self.host.replicas_mut());
+                let reserve_bytes = self.disk.as_ref().map_or(0, Reading::reserve_bytes);
+                self.shelves.poll(now, reserve_bytes, self.host.replicas_mut());
             }
             if self.id.index() == 0 && now >= check_mark_at {
                 self.store.renew_mark()?;
@@ -238,6 +239,10 @@ impl EventLoop {
                 }
                 Some(Event::SnapshotEnded(node, saved)) => {
                     self.host.handle_snapshot_ended(node, saved)
+                }
+                Some(Event::SnapshotMetFullDisk(node)) => {
+                    let replicas = self.host.replicas_mut().filter(|it| it.node() == node);
+                    replicas.for_each(|it| it.note_full_disk());
                 }
                 Some(Event::Read(node, entries)) => {
                     self.host.handle_read(node, entries.context(READ_FAILED)?)

@@ -22,6 +22,8 @@ pub enum Event {
     Read(Node, Result<Vec<Entry>, tollgate_storage::Error>),
     /// A snapshot has been saved, or given up because its replica has stopped.
     SnapshotEnded(Node, Option<Position>),
+    /// A try at saving one has found the disk full.
+    SnapshotMetFullDisk(Node),
     /// A replica's books at a checkpoint have been added up.
     Summed(Node, Box<Cut>),
     /// A replica's archive has failed, is no longer full, or has finished a read.

@@ -113,8 +113,8 @@ struct Seat {
     /// The view with which it was last loaded.
     cluster: Option<Arc<Cluster>>,
     failures: u32,
-    /// Set if what it has copied is to be deleted before its next start.
-    is_out_of_room: bool,
+    /// Set if what it has copied is to be deleted before its next start, to what its books would have needed.
+    out_of_room: Option<u64>,
     /// What else is to be done to that, for the sake of the history that it shares.
     for_kin: Option<Next>,
 }
@@ -168,7 +168,7 @@ impl Lifecycle {
                 state: State::Down(now),
                 cluster: None,
                 failures: 0,
-                is_out_of_room: false,
+                out_of_room: None,
                 for_kin: None,
             };
             self.seats.entry(node).or_insert(new);
@@ -189,7 +189,7 @@ impl Lifecycle {
                 self.server.runs(&self.view, node) && self.view.is_on(node, &self.machine);
             if is_ours {
                 (seat.state, seat.cluster) = (State::Loading, Some(self.view.clone()));
-                due.push((node, (seat.is_out_of_room, seat.for_kin.take())));
+                due.push((node, (seat.out_of_room, seat.for_kin.take())));
             }
             is_ours
         });
@@ -197,7 +197,7 @@ impl Lifecycle {
         // A shard's first seat is to lead it, and must keep up for a while before it may. The rest go
         // by shard, so that machines which start together give each shard all its replicas together.
         due.sort_by_key(|(node, _)| (node.seat != 0, node.shard));
-        for (node, (drops_copy, for_kin)) in due {
+        for (node, (out_of_room, for_kin)) in due {
             let (view, machine) = (self.view.clone(), self.machine.clone());
             let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
             let (donors, leaves_old) = (self.donors.clone(), self.leaves_old_version);
@@ -205,7 +205,9 @@ impl Lifecycle {
             self.threads.loaders.run(move || {
                 let dropped = match for_kin {
                     Some(Next::Adopt) => store.adopt_linked(&view, node).map(|()| 0),
-                    _ if drops_copy => store.drop_copy(&view, node),
+                    _ if let Some(books) = out_of_room => {
+                        store.drop_copy(&view, node).map(|it| it + books)
+                    }
                     Some(Next::DropCopy) => store.drop_copy(&view, node).map(|_| 0),
                     None => Ok(0),
                 };
@@ -239,7 +241,7 @@ impl Lifecycle {
         let (snapshots, archive) = (Arc::new(Mutex::new(snapshots)), replica.archive().handle());
         let seat = self.seat(node);
         seat.state = State::Running { since: now, snapshots, archive, folder };
-        seat.is_out_of_room = false;
+        seat.out_of_room = None;
         replica
     }
 
@@ -291,8 +293,8 @@ impl Lifecycle {
                 seat.for_kin = for_kin;
                 return Ok(());
             }
-            Stop::OutOfRoom => {
-                seat.is_out_of_room = true;
+            Stop::OutOfRoom(books_bytes) => {
+                seat.out_of_room = Some(books_bytes);
                 warn!(%node, "the disk has no room for this replica's copy, so that is deleted");
                 self.restart_later(now, node);
                 return Ok(());
@@ -336,13 +338,17 @@ impl Lifecycle {
         let State::Running { snapshots, .. } = &self.seat(node).state else {
             unreachable!("only a replica that runs has snapshots");
         };
-        let snapshots = Arc::downgrade(snapshots);
+        let (snapshots, notifier) = (Arc::downgrade(snapshots), self.notifier.clone());
         let pool = if is_awaited { &self.threads.loaders } else { &self.threads.savers };
         pool.run(move || {
             let _span = tracing::error_span!("replica", %node).entered();
             let is_urgent =
                 is_awaited || are_others_waiting || clock::now() - now > SNAPSHOT_PATIENCE;
-            Event::SnapshotEnded(node, save(&snapshots, snapshot, &cluster_file, is_urgent))
+            let on_full_disk = || _ = notifier.send(Event::SnapshotMetFullDisk(node));
+            Event::SnapshotEnded(
+                node,
+                save(&snapshots, snapshot, &cluster_file, is_urgent, on_full_disk),
+            )
         });
     }
 
@@ -428,6 +434,7 @@ fn save(
     snapshot: Snapshot,
     cluster_file: &SavedCluster,
     is_urgent: bool,
+    on_full_disk: impl Fn(),
 ) -> Option<Position> {
     let (start, Snapshot { position, books }) = (clock::now(), snapshot);
     let pages = snapshots.upgrade()?.lock().unwrap_or_else(PoisonError::into_inner).encode(books);
@@ -441,6 +448,12 @@ fn save(
         match cluster_file.flush().and_then(|()| Ok(snapshots.save_pages(position, &pages)?)) {
             Ok(()) => break,
             Err(error) => {
+                if error
+                    .downcast_ref()
+                    .is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::StorageFull)
+                {
+                    on_full_disk();
+                }
                 let error = format!("{error:#}");
                 error!(%error, "cannot save a snapshot, so the log keeps growing; is the disk full?");
                 thread::sleep(SNAPSHOT_RETRY_AFTER);

@@ -22,7 +22,7 @@ use crate::{
     let_others_run,
     log::{GroupId, SharedLog},
     recovery::ARCHIVE,
-    whole::Draft,
+    whole::{Draft, draft_name},
 };
 
 pub(crate) const SNAPSHOT: &str = "snapshot";
@@ -192,7 +192,9 @@ impl Snapshots {
         } else {
             self.saved = None;
             let header = Header { cluster: self.cluster, position };
-            let extent = write_pages(&*self.files, header, pages, seam, pace)?;
+            // A draft that has filled the disk must not keep it full.
+            let extent = write_pages(&*self.files, header, pages, seam, pace)
+                .inspect_err(|_| _ = self.files.remove(&draft_name(SNAPSHOT)))?;
             self.saved = Some(Saved { position, extent, stamp: self.files.stamp(SNAPSHOT)? });
         }
         if let Some(archive) = &self.archive {

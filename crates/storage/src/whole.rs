@@ -68,7 +68,7 @@ impl<'a> Draft<'a> {
     }
 }
 
-fn draft_name(name: &str) -> String {
+pub(crate) fn draft_name(name: &str) -> String {
     format!("{name}.draft")
 }
 

@@ -28,6 +28,8 @@ pub struct RoomStatus {
 impl RoomStatus {
     /// A full server is over its budget for wallets by up to this part, and its like must be able to copy them.
     pub const OVERSHOOT: u64 = 32;
+    /// A server that is full of wallets still lets holds have this part of its budget.
+    pub const BUDGET_PER_HOLDS: u64 = 8;
 }
 
 /// A server's volume, as of about a second ago.
@@ -42,6 +44,9 @@ pub struct DiskRoom {
     /// How much of that is in files which the halves of a shard can share. None if its server shares none with a copy.
     #[serde(default)]
     pub sealed_bytes: Option<u64>,
+    /// How much of its own bytes is its snapshot.
+    #[serde(default)]
+    pub snapshot_bytes: u64,
 }
 
 impl DiskRoom {
@@ -49,6 +54,21 @@ impl DiskRoom {
     pub fn reserve(data_bytes: u64, snapshot_bytes: u64, volume_bytes: u64) -> u64 {
         let wanted = Self::reserve_added_by(data_bytes) + snapshot_bytes;
         RESERVE_BYTES_MIN + wanted.min(2 * Self::reserve_added_by(volume_bytes))
+    }
+
+    /// Counts a replica's snapshot at the size that its books have now, if they have outgrown the one on the disk.
+    #[must_use]
+    pub fn with_books(mut self, page_bytes: u64) -> Self {
+        if self.own_bytes > 0 {
+            self.own_bytes += page_bytes.saturating_sub(self.snapshot_bytes);
+            self.snapshot_bytes = self.snapshot_bytes.max(page_bytes);
+        }
+        self
+    }
+
+    /// What the reserve lacks for writing a snapshot of this size again, beside the first.
+    pub fn bytes_to_rewrite(self, snapshot_bytes: u64) -> u64 {
+        snapshot_bytes.saturating_sub(self.reserve_bytes.saturating_sub(RESERVE_BYTES_MIN))
     }
 
     /// By how much so much more data raises a reserve.

@@ -28,16 +28,6 @@ impl Books {
         self.restraints.hold_count() as u64
     }
 
-    /// How many wallets would take about as much memory as these wallets, holds and bounds do.
-    pub fn size_in_wallets(&self) -> u64 {
-        // With the longest key and reference, a hold takes about 730 bytes.
-        const WALLETS_PER_HOLD: u64 = 12;
-        const WALLETS_PER_BOUNDS: u64 = 2;
-        self.wallet_count()
-            + WALLETS_PER_HOLD * self.hold_count()
-            + WALLETS_PER_BOUNDS * self.restraints.bounded_count()
-    }
-
     /// The active holds in the order in which they expire, from the first or after a given one.
     pub fn holds_by_expiry(&self, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
         self.restraints.holds_by_expiry(after)

@@ -16,7 +16,7 @@ use super::{
     sections::{Reader, Writer},
 };
 use crate::{
-    Books, Escrowed, Hold, ShardId, Wallet, WalletId,
+    Books, Escrowed, Footprint, Hold, ShardId, Wallet, WalletId,
     books::Front,
     bounds::Bounded,
     kept::Unnamed,
@@ -325,6 +325,8 @@ pub struct Binder {
     wallets: Wallets,
     restraints: Restraints,
     pages: usize,
+    /// The size of all those but the first.
+    share_bytes: u64,
     /// Set if the pages are of version 1.
     released: Option<released::Version1>,
 }
@@ -335,10 +337,16 @@ impl Binder {
         self.pages
     }
 
-    /// About how many wallets the books have, once enough pages have come to tell.
-    pub fn expected_wallets(&self) -> Option<u64> {
+    /// About how large the books are, once enough pages have come to tell.
+    pub fn expected_footprint(&self) -> Option<Footprint> {
         let buckets = self.pages.checked_sub(1).filter(|&it| it >= BUCKETS / 16)?;
-        Some(self.wallets.len() as u64 * BUCKETS as u64 / buckets as u64)
+        let whole = |part: u64| part * BUCKETS as u64 / buckets as u64;
+        let wallets = self.wallets.len() as u64;
+        Some(Footprint {
+            size_in_wallets: whole(wallets + self.restraints.size_in_wallets()),
+            wallets: whole(wallets),
+            page_bytes: whole(self.share_bytes),
+        })
     }
 
     /// Takes the next page.
@@ -381,6 +389,7 @@ impl Binder {
     ) -> Result<(), BadPage> {
         let read = if self.released.is_some() { released::read_share } else { read_share };
         let mut share = read(page)?;
+        self.share_bytes += page.len() as u64;
         self.wallets.add_bucket(self.pages - 1, &share.wallets);
         for page in changes {
             share = read_share(page)?;
@@ -402,7 +411,7 @@ impl Binder {
 
     /// The books, if the pages were all there.
     pub fn finish(self) -> Result<Books, BadPage> {
-        let Self { front, wallets, restraints, pages, released: _ } = self;
+        let Self { front, wallets, restraints, pages, share_bytes: _, released: _ } = self;
         let sound = pages == PAGES
             && usize::from(front.shard) < front.channels.len()
             && front.channels.len() <= usize::from(u16::MAX)

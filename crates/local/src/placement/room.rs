@@ -11,9 +11,6 @@ use tollgate_wire::{Cluster, DiskRoom, Lack, Node, ReplicaStatus, Role, RoomStat
 
 use super::{Step, nodes_on};
 
-/// A server that is full of wallets still lets holds have this part of its budget.
-const BUDGET_PER_HOLDS: u64 = 8;
-
 /// The room on each machine, as a plan goes on.
 #[derive(Clone, Default)]
 pub struct Rooms {
@@ -32,6 +29,8 @@ pub struct Rooms {
 #[derive(Clone, Copy, Default)]
 struct Size {
     bytes: u64,
+    /// The part of that which is its snapshot.
+    snapshot_bytes: u64,
     wallets: u64,
     /// The part of `wallets` that stands for holds and bounds.
     holds: u64,
@@ -41,6 +40,7 @@ struct Size {
 struct Room {
     /// What its disk has beyond twice its reserve, which is the margin for what is written during the copies.
     spare_bytes: i128,
+    reserve_bytes: u64,
     wallets: u64,
     wallets_max: Option<u64>,
     replicas: usize,
@@ -50,9 +50,10 @@ struct Room {
 
 impl Size {
     fn of(status: &ReplicaStatus) -> Self {
-        let bytes = status.room.map_or(0, |it| it.disk.own_bytes);
+        let DiskRoom { own_bytes: bytes, snapshot_bytes, .. } =
+            status.room.map(|it| it.disk).unwrap_or_default();
         let wallets = status.room.map_or(status.wallets, |it| it.size_in_wallets);
-        Self { bytes, wallets, holds: wallets.saturating_sub(status.wallets) }
+        Self { bytes, snapshot_bytes, wallets, holds: wallets.saturating_sub(status.wallets) }
     }
 
     /// What it takes of a disk's spare room.
@@ -79,7 +80,7 @@ impl Rooms {
             let known = rooms.shards.entry(status.node.shard).or_insert(size);
             // Replicas merge their indexes at different times, which holds some keys twice.
             if size.bytes > 0 && (known.bytes == 0 || size.bytes < known.bytes) {
-                known.bytes = size.bytes;
+                (known.bytes, known.snapshot_bytes) = (size.bytes, size.snapshot_bytes);
                 rooms.inherited.insert(status.node.shard, inherited(status));
             }
             if size.wallets > known.wallets {
@@ -111,6 +112,7 @@ impl Rooms {
             });
             let room = Room {
                 spare_bytes: spare(report.disk) - owed.sum::<i128>(),
+                reserve_bytes: report.disk.reserve_bytes,
                 wallets: nodes.iter().map(|&it| rooms.size(it).wallets).sum(),
                 wallets_max: report.wallets_max,
                 replicas: nodes.len(),
@@ -128,7 +130,10 @@ impl Rooms {
     pub fn lack(&self, node: Node, to: &str) -> Option<Lack> {
         let room =
             self.machines.get(to).filter(|_| self.places.get(&node).is_some_and(|it| it != to))?;
-        if let Ok(bytes @ 1..) = u64::try_from(self.cost(node, to) - room.spare_bytes) {
+        // Its next snapshot is written beside the first.
+        let rewritten = self.size(node).snapshot_bytes.saturating_sub(room.reserve_bytes);
+        let needed = self.cost(node, to) + i128::from(rewritten);
+        if let Ok(bytes @ 1..) = u64::try_from(needed - room.spare_bytes) {
             return Some(Lack::Disk { bytes });
         }
         let most = room.wallets_max.filter(|_| room.replicas > 0)?;
@@ -140,7 +145,7 @@ impl Rooms {
             excess += most / RoomStatus::OVERSHOOT;
             if is_full(node) {
                 let holds: u64 = tenants.chain([node]).map(|it| self.size(it).holds).sum();
-                excess += holds.min(most / BUDGET_PER_HOLDS);
+                excess += holds.min(most / RoomStatus::BUDGET_PER_HOLDS);
             }
         }
         let wallets = (room.wallets + self.size(node).wallets).saturating_sub(most + excess);
@@ -224,7 +229,7 @@ impl Rooms {
 mod tests {
     use super::*;
 
-    const SHARD: Size = Size { bytes: 3_200, wallets: 60, holds: 0 };
+    const SHARD: Size = Size { bytes: 3_200, snapshot_bytes: 0, wallets: 60, holds: 0 };
 
     impl Rooms {
         /// Those that have `told` all have this room, and the shards are of one size.
@@ -239,7 +244,14 @@ mod tests {
             for machine in told {
                 let replicas = nodes_on(cluster, &machine.name).len();
                 let wallets = SHARD.wallets * replicas as u64;
-                let room = Room { spare_bytes, wallets, wallets_max, replicas, links: true };
+                let room = Room {
+                    spare_bytes,
+                    wallets,
+                    wallets_max,
+                    replicas,
+                    links: true,
+                    ..Room::default()
+                };
                 rooms.machines.insert(machine.name.clone(), room);
             }
             rooms

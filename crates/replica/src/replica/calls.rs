@@ -368,7 +368,7 @@ impl<A: Archive> Replica<A> {
             is_disk_full: self.is_disk_full,
             vacant: self.consensus.vacant_seats().collect(),
             room: self.copy_room.disk.map(|disk| RoomStatus {
-                disk,
+                disk: disk.with_books(books.page_bytes()),
                 size_in_wallets: books.size_in_wallets(),
                 wallets_max: (wallets_max < usize::MAX).then_some(wallets_max as u64),
                 lack: self.lack(),

@@ -27,11 +27,12 @@ use super::{
     pieces::Pieces,
     proof::{Lack, Prover},
     reader::Reader,
+    scratch::Scratch,
     write::Job,
 };
 use crate::{Lane, bucket::Bucket, layout, lock};
 
-/// Sorting so many takes up to 4 GB of disk.
+/// Sorting so many takes up to 4 GB of disk. A volume ends sooner if the disk lacks that.
 const VOLUME_EVENTS_MAX: u64 = 1 << 25;
 /// So many are sorted without any.
 const VOLUME_EVENTS_MIN: u64 = 1 << 14;
@@ -66,6 +67,8 @@ pub struct Keeper {
     pause: Duration,
     events_max: u64,
     spare_bytes: usize,
+    /// What its server keeps free on the disk.
+    pub reserve_bytes: u64,
     /// It has stored all events before this time, or is doing so.
     tried_until_ms: Option<u64>,
     error: Option<String>,
@@ -132,6 +135,7 @@ impl Keeper {
             pause: PAUSE_MIN,
             events_max: VOLUME_EVENTS_MAX,
             spare_bytes,
+            reserve_bytes: 0,
             tried_until_ms: None,
             error: None,
         }
@@ -299,6 +303,7 @@ impl Keeper {
                 now_ms,
                 events_max,
                 spare_bytes,
+                reserve_bytes: self.reserve_bytes,
                 logs_all,
             };
             let write = move || task.run(books, open(&home)?, home, lack);
@@ -344,6 +349,7 @@ struct Writing {
     now_ms: u64,
     events_max: u64,
     spare_bytes: usize,
+    reserve_bytes: u64,
     /// Whether to log a step that has no events.
     logs_all: bool,
 }
@@ -354,7 +360,10 @@ impl Writing {
         let (Self { until_ms, now_ms, events_max, .. }, archive) = (&self, self.reader.archive());
         let job = Job {
             events: archive,
-            scratch: archive.events.scratch_folder()?,
+            scratch: Scratch {
+                folder: archive.events.scratch_folder()?,
+                reserve_bytes: self.reserve_bytes,
+            },
             spare_bytes: self.spare_bytes,
             url: home.target.url,
             bucket: store.within(&home.folder),

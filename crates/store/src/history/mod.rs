@@ -13,6 +13,7 @@ mod pieces;
 mod proof;
 mod read;
 mod reader;
+mod scratch;
 mod sort;
 mod table;
 #[cfg(test)]
@@ -106,10 +107,11 @@ impl Shelves {
         Self { keepers: BTreeMap::new(), spare_bytes }
     }
 
-    /// Looks at all of the loop's replicas. It waits for nothing.
+    /// Looks at all of the loop's replicas. It waits for nothing. Sorting keeps clear of the disk's reserve.
     pub fn poll<'a>(
         &mut self,
         now: Instant,
+        reserve_bytes: u64,
         replicas: impl Iterator<Item = &'a mut Replica<DiskArchive>>,
     ) {
         let mut earlier = mem::take(&mut self.keepers);
@@ -120,6 +122,7 @@ impl Shelves {
             let keeper = earlier.remove(&replica.node());
             let keeper = keeper.filter(|it| it.led.has_leader_of(replica.applied()));
             let mut keeper = keeper.unwrap_or_else(|| Keeper::new(now, replica, self.spare_bytes));
+            keeper.reserve_bytes = reserve_bytes;
             keeper.poll(now, replica);
             self.keepers.insert(replica.node(), keeper);
         }

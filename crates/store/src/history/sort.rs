@@ -5,14 +5,13 @@ use std::{
     collections::{BinaryHeap, binary_heap::PeekMut},
     io::{self, BufRead, BufReader, Cursor, Read, Write},
     ops::Range,
-    path::Path,
 };
 
 use anyhow::Result;
 use tollgate_ledger::prefetch;
 use tollgate_storage::{ScratchFile, let_others_run, sort_in_steps};
 
-use super::catalogue::Key;
+use super::{catalogue::Key, scratch::Scratch};
 
 /// What is read at once of each run in the file.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -20,7 +19,7 @@ const RESERVED_BYTES_MAX: usize = 8 << 20;
 const WRITTEN_AT_ONCE: usize = 64;
 
 pub struct Sorter<'a> {
-    folder: &'a Path,
+    scratch: &'a Scratch,
     run_bytes: usize,
     records: Vec<u8>,
     places: Vec<(Key, Range<u32>)>,
@@ -30,15 +29,26 @@ pub struct Sorter<'a> {
     file: Option<ScratchFile>,
     /// Those in the file.
     runs: Vec<Range<u64>>,
+    is_full: bool,
 }
 
 impl<'a> Sorter<'a> {
-    /// It holds about `run_bytes` in memory, and the rest in `folder`.
-    pub fn new(folder: &'a Path, run_bytes: usize) -> Self {
+    /// It holds about `run_bytes` in memory, and the rest in `scratch`.
+    pub fn new(scratch: &'a Scratch, run_bytes: usize) -> Self {
         let (places, kept, file, runs) = Default::default();
         // Growing would copy megabytes, and room that is never touched costs nothing.
         let records = Vec::with_capacity(run_bytes.min(RESERVED_BYTES_MAX));
-        Self { folder, run_bytes, records, places, kept, spare_bytes: 0, file, runs }
+        Self {
+            scratch,
+            run_bytes,
+            records,
+            places,
+            kept,
+            spare_bytes: 0,
+            file,
+            runs,
+            is_full: false,
+        }
     }
 
     /// Lets it hold so many more bytes in memory, before it needs the disk that the logs are on.
@@ -56,11 +66,25 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
+    /// Whether the disk has no room for more, so that the input should end soon. What still comes stays in memory.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    pub fn has_file(&self) -> bool {
+        self.file.is_some()
+    }
+
     fn spill(&mut self) -> io::Result<()> {
         if self.spare_bytes >= self.run_bytes {
             return self.keep_run();
         }
-        let new = || tempfile::tempfile_in(self.folder).map(ScratchFile::new);
+        let written = self.file.as_ref().map_or(0, ScratchFile::written);
+        self.is_full = self.is_full || !self.scratch.has_room(written, self.run_bytes as u64);
+        if self.is_full {
+            return self.keep_run();
+        }
+        let new = || tempfile::tempfile_in(&self.scratch.folder).map(ScratchFile::new);
         let mut file = self.file.take().map_or_else(new, Ok)?;
         let start = file.written();
         self.write_run(&mut file)?;
@@ -77,7 +101,7 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
-    /// Ends the input. If it has a file, it then holds no more than its spare bytes in memory.
+    /// Ends the input. If it has a file, it then holds in memory only its spare bytes, and what the disk had no room for.
     pub fn close(&mut self) -> io::Result<()> {
         if self.file.is_some() {
             self.spill()?;
@@ -172,8 +196,9 @@ mod tests {
     #[test]
     fn it_needs_no_file_while_its_spare_memory_lasts() {
         let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch { folder: folder.path().into(), reserve_bytes: 0 };
         for (spare_bytes, needs_file) in [(100_000, false), (30_000, true)] {
-            let mut sorter = Sorter::new(folder.path(), 10_000).with_spare(spare_bytes);
+            let mut sorter = Sorter::new(&scratch, 10_000).with_spare(spare_bytes);
             (0..5_000_u64).rev().for_each(|it| sorter.push((it, 0), &it.to_le_bytes()).unwrap());
             sorter.close().unwrap();
             assert_eq!(sorter.file.is_some(), needs_file);
@@ -187,10 +212,11 @@ mod tests {
     #[test]
     fn records_come_out_in_order_however_many_runs_they_take() {
         let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch { folder: folder.path().into(), reserve_bytes: 0 };
         let keys = Vec::from_iter((0..5_000).map(|number| (number * 7_919 % 101, number)));
         let record = |key: Key| format!("{key:?}").into_bytes();
         for run_bytes in [10_000, usize::MAX] {
-            let (mut sorter, mut sorted) = (Sorter::new(folder.path(), run_bytes), Vec::new());
+            let (mut sorter, mut sorted) = (Sorter::new(&scratch, run_bytes), Vec::new());
             keys.iter().for_each(|&key| sorter.push(key, &record(key)).unwrap());
             assert_eq!(sorter.runs.is_empty(), run_bytes == usize::MAX);
             sorter.close().unwrap();

@@ -80,12 +80,21 @@ fn open(folder: &Path) -> Inspector {
 }
 
 fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &Path) -> Volumes {
+    shelve_beside(0, books, archive, folder)
+}
+
+fn shelve_beside(
+    reserve_bytes: u64,
+    books: &mut Books,
+    archive: &mut MemoryArchive,
+    folder: &Path,
+) -> Volumes {
     let url = format!("file://{}", folder.display());
     let (now_ms, mut steps) = (START_MS + 999 * DAY_MS, Vec::new());
     let (bucket, scratch) = (open(folder).0.within("history"), folder.into());
     let job = Job {
         events: archive,
-        scratch,
+        scratch: super::scratch::Scratch { folder: scratch, reserve_bytes },
         spare_bytes: 0,
         url,
         bucket,
@@ -99,6 +108,18 @@ fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &Path) -> Volu
     let shelf = books.shelf().unwrap();
     assert_eq!((shelf.through, shelf.until_ms), (books.last_event(), now_ms));
     Volumes { pieces: Pieces::default(), nodes: Catalogue::decode(&shelf.catalogue).unwrap().nodes }
+}
+
+/// Bug 692.
+#[test]
+fn a_day_is_cut_into_volumes_that_memory_can_sort_if_the_disk_has_only_its_reserve() {
+    let volume_count = |reserve_bytes| {
+        let (folder, dice) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+        let (mut books, mut archive, _) = history(&[100_000], dice);
+        shelve_beside(reserve_bytes, &mut books, &mut archive, folder.path()).nodes.len()
+    };
+    assert_eq!(volume_count(0), 1);
+    assert!(volume_count(1 << 60) > 1);
 }
 
 #[test]

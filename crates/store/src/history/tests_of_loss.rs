@@ -114,7 +114,10 @@ impl Shard {
         let store = Bucket::open(&self.store().url, Lane::Bulk).unwrap();
         let job = Job {
             events,
-            scratch: self.scratch.path().into(),
+            scratch: super::scratch::Scratch {
+                folder: self.scratch.path().into(),
+                reserve_bytes: 0,
+            },
             spare_bytes: 0,
             url: self.store().url.to_string(),
             bucket: store.within("c/history"),

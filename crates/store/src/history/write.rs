@@ -3,7 +3,6 @@
 use std::{
     io, mem,
     ops::{ControlFlow, Range},
-    path::PathBuf,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +13,7 @@ use super::{
     DAY_MS, Events,
     balances::{Balances, CHANGES_AT_ONCE},
     catalogue::{Bounds, Catalogue, Extent, FAN_OUT, INDEX, Node, Part, Table, topic_key},
+    scratch::Scratch,
     sort::Sorter,
     table::{self, FileWriter},
 };
@@ -27,7 +27,7 @@ const PUTS_MAX: usize = 3;
 
 pub struct Job<'a> {
     pub events: &'a dyn Events,
-    pub scratch: PathBuf,
+    pub scratch: Scratch,
     /// What sorting may hold in memory beside its runs.
     pub spare_bytes: usize,
     pub url: String,
@@ -153,9 +153,13 @@ impl Job<'_> {
             if number.is_multiple_of(CHANGES_AT_ONCE as u64) {
                 waiting.enter(&mut place.balances, &mut entries)?;
             }
+            if volume.scratch.is_none() && (entries.has_file() || keys.has_file()) {
+                volume.scratch = Some(self.scratch.clone());
+            }
             times.add(event.at_ms);
             place.through = number;
-            Ok(ControlFlow::Continue(()))
+            let is_full = entries.is_full() || keys.is_full();
+            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         waiting.enter(&mut place.balances, &mut entries)?;
         ensure!(place.through > after, "a volume has no events");
@@ -249,11 +253,13 @@ struct Volume {
     index: Vec<u8>,
     files: [Vec<Part>; 3],
     file: Option<FileWriter>,
+    /// Set once sorting has taken some of the disk, which a slow store must not keep from the replicas.
+    scratch: Option<Scratch>,
 }
 
 impl Volume {
     fn new(bucket: Bucket) -> Self {
-        Self { bucket, index: Vec::new(), files: Default::default(), file: None }
+        Self { bucket, index: Vec::new(), files: Default::default(), file: None, scratch: None }
     }
 
     fn push(&mut self, table: Table, record: &[u8], at_ms: Option<u64>) -> Result<()> {
@@ -268,7 +274,16 @@ impl Volume {
         let Some(file) = mem::take(&mut self.file) else { return Ok(()) };
         let ((bytes, groups), files) = (file.finish()?, &mut self.files[table as usize]);
         let extent = Extent::append(&mut self.index, &(&groups, Extent::cover(&bytes)));
-        put(&self.bucket, &table.file(files.len()), bytes)?;
+        let name = table.file(files.len());
+        let put = try_put(&self.bucket, &name, bytes);
+        Lane::Bulk.runtime().block_on(async {
+            let Some(scratch) = &self.scratch else { return put.await };
+            tokio::select! {
+                biased;
+                error = scratch.run_short() => Err(error.into()),
+                result = put => result,
+            }
+        })?;
         let mut file = Part { extent, ..groups[0] };
         for group in &groups[1..] {
             file.rows += group.rows;
@@ -279,8 +294,40 @@ impl Volume {
     }
 }
 
-/// One put that fails should not waste a day's volume.
 pub fn put(bucket: &Bucket, name: &str, bytes: Bytes) -> Result<()> {
-    let put = || Lane::Bulk.runtime().block_on(bucket.put(name, bytes.clone()));
-    (1..PUTS_MAX).fold(put(), |result, _| result.or_else(|_| put()))
+    Lane::Bulk.runtime().block_on(try_put(bucket, name, bytes))
+}
+
+/// One put that fails should not waste a day's volume.
+async fn try_put(bucket: &Bucket, name: &str, bytes: Bytes) -> Result<()> {
+    for _ in 1..PUTS_MAX {
+        if bucket.put(name, bytes.clone()).await.is_ok() {
+            return Ok(());
+        }
+    }
+    bucket.put(name, bytes).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Url;
+
+    /// Bug 692.
+    #[test]
+    fn a_volume_that_is_sorted_on_the_disk_is_given_up_at_the_reserve() {
+        let folder = tempfile::tempdir().unwrap();
+        let url: Url = format!("file://{}", folder.path().display()).parse().unwrap();
+        let mut volume = Volume::new(Bucket::open(&url, Lane::Bulk).unwrap());
+        volume.scratch = Some(Scratch { folder: folder.path().into(), reserve_bytes: u64::MAX });
+        let (mut books, mut archive) =
+            (Books::new(0, 1), tollgate_ledger::MemoryArchive::default());
+        books.apply(&tollgate_ledger::Op::Begin(1, [1; 32], 1), 0, &mut archive).unwrap();
+        let (mut event, mut record) = (Vec::new(), Vec::new());
+        tollgate_ledger::Archive::read(&archive, 1, 1)[0].encode(&mut event);
+        table::record((0, 1), Signed(0), &event, &mut record);
+        volume.push(Table::Events, &record, Some(0)).unwrap();
+        let error = volume.end_file(Table::Events).unwrap_err();
+        assert_eq!(error.downcast::<io::Error>().unwrap().kind(), io::ErrorKind::StorageFull);
+    }
 }
