@@ -127,7 +127,7 @@ pub enum Stop {
     /// it can claim the seat in its turn.
     Superseded,
     /// Its copy of the history does not fit on the disk. Delete that before it is started again.
-    /// Its books would have needed so many bytes more.
+    /// It would have needed at least so many bytes more.
     OutOfRoom(u64),
     /// Its server has [ordered](tollgate_replica::KinOrder::Restart) that, in order to replace its copy of the history.
     ForKin,

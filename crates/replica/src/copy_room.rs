@@ -57,6 +57,8 @@ pub(crate) struct CopyRoom {
     pub kin_order: KinOrder,
     /// None unless its server measures that.
     pub disk: Option<DiskRoom>,
+    /// The events that it has copied and not yet written. A copy can be far ahead of a busy disk.
+    pub unwritten_bytes: u64,
     /// Whether it has no books, and no history but what it has copied, and is not mending a damaged one.
     pub is_new: bool,
     has_moved: bool,
@@ -79,6 +81,7 @@ impl CopyRoom {
         Self {
             kin_order: KinOrder::Copy,
             disk: None,
+            unwritten_bytes: 0,
             is_new,
             has_moved,
             wanted_bytes: 0,
@@ -124,7 +127,7 @@ impl CopyRoom {
             let reserve = if can_wait { disk.reserve_bytes } else { disk.last_reserve_bytes() };
             // A copy that a shard needs does not give way to others.
             let promised = allowance.neighbours.filter(|_| can_wait).map_or(0, |it| it.page_bytes);
-            let needed = reserve + promised + self.wanted_bytes + self.bytes_for_books(urgency);
+            let needed = reserve + promised + self.wanted_bytes + self.bytes_to_come(urgency);
             needed.saturating_sub(disk.free_bytes)
         });
         self.short_since = (bytes > 0).then(|| self.short_since.unwrap_or(now));
@@ -143,11 +146,11 @@ impl CopyRoom {
         self.books.map(|it| it.0).unwrap_or_default()
     }
 
-    /// What the books on their way need of the disk. A copy that can wait needs room for its next snapshot too.
-    pub fn bytes_for_books(&self, urgency: Urgency) -> u64 {
+    /// What it is known to need of the disk beyond what it has written. A copy that can wait needs room for its next snapshot too.
+    pub fn bytes_to_come(&self, urgency: Urgency) -> u64 {
         let bytes = self.books().page_bytes;
         let disk = self.disk.filter(|_| self.is_new && urgency == Urgency::Routine);
-        bytes + disk.map_or(0, |it| it.bytes_to_rewrite(bytes))
+        self.unwritten_bytes + bytes + disk.map_or(0, |it| it.bytes_to_rewrite(bytes))
     }
 
     /// Why it may not copy, whether or not it needs to.
@@ -157,11 +160,9 @@ impl CopyRoom {
 
     /// What its server keeps room for. Books that replace its own are charged to no memory.
     pub fn claim(&self) -> Footprint {
-        match self.lack {
-            Some(_) => Footprint::default(),
-            None if self.is_new => self.books(),
-            None => Footprint { page_bytes: self.books().page_bytes, ..Footprint::default() },
-        }
+        let books = if self.lack.is_none() { self.books() } else { Footprint::default() };
+        let in_memory = if self.is_new { books } else { Footprint::default() };
+        Footprint { page_bytes: books.page_bytes + self.unwritten_bytes, ..in_memory }
     }
 
     /// Whether what it has copied so far is to be deleted.
@@ -273,6 +274,18 @@ mod tests {
             assert_eq!([lack(now, books), lack(now, Incoming::Unknown)], [short; 2]);
             assert_eq!(lack(now + SIZE_LIFETIME, Incoming::Unknown), None);
         }
+    }
+
+    /// Bug 696.
+    #[test]
+    fn events_that_are_not_written_yet_count_as_if_they_were() {
+        let mut room = CopyRoom::new(true, true, 0);
+        room.unwritten_bytes = 20 * MIB;
+        let lack = lack_with(&mut room, Instant::now(), Urgency::Routine, 440);
+        assert_eq!(
+            (lack, room.claim().page_bytes),
+            (Some(Lack::Disk { bytes: 4 * MIB }), 20 * MIB)
+        );
     }
 
     /// Bug 690.

@@ -113,7 +113,7 @@ struct Seat {
     /// The view with which it was last loaded.
     cluster: Option<Arc<Cluster>>,
     failures: u32,
-    /// Set if what it has copied is to be deleted before its next start, to what its books would have needed.
+    /// Set if what it has copied is to be deleted before its next start, to how much more it would have needed.
     out_of_room: Option<u64>,
     /// What else is to be done to that, for the sake of the history that it shares.
     for_kin: Option<Next>,
@@ -205,8 +205,8 @@ impl Lifecycle {
             self.threads.loaders.run(move || {
                 let dropped = match for_kin {
                     Some(Next::Adopt) => store.adopt_linked(&view, node).map(|()| 0),
-                    _ if let Some(books) = out_of_room => {
-                        store.drop_copy(&view, node).map(|it| it + books)
+                    _ if let Some(more) = out_of_room => {
+                        store.drop_copy(&view, node).map(|it| it + more)
                     }
                     Some(Next::DropCopy) => store.drop_copy(&view, node).map(|_| 0),
                     None => Ok(0),
@@ -293,8 +293,8 @@ impl Lifecycle {
                 seat.for_kin = for_kin;
                 return Ok(());
             }
-            Stop::OutOfRoom(books_bytes) => {
-                seat.out_of_room = Some(books_bytes);
+            Stop::OutOfRoom(bytes) => {
+                seat.out_of_room = Some(bytes);
                 warn!(%node, "the disk has no room for this replica's copy, so that is deleted");
                 self.restart_later(now, node);
                 return Ok(());

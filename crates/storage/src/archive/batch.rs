@@ -119,6 +119,10 @@ impl Batch {
         self.high
     }
 
+    pub fn encoded_bytes(&self) -> u64 {
+        self.encoded.len() as u64
+    }
+
     pub fn has_memory(&self) -> bool {
         self.index.has_memory()
     }

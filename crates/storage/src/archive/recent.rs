@@ -70,6 +70,10 @@ impl Recent {
         self.unwritten.len()
     }
 
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.open.encoded_bytes() + self.unwritten.iter().map(|it| it.encoded_bytes()).sum::<u64>()
+    }
+
     /// How many batches it cannot do without.
     pub fn needed(&self) -> usize {
         1 + self.unwritten.len()
