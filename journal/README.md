@@ -850,3 +850,10 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [683](bugs/bug-683-dashboard-missed-events.md) | The dashboard missed a rejected issue's step, and a reference that ends in a space |
 | [684](bugs/bug-684-after-told-of-strangers.md) | `after` told a tied token whether a stranger's ID was decided |
 | [no number](bugs/three-differences-between-clients.md) | Three faults in the Python and TypeScript clients |
+| [690](bugs/bug-690-a-copy-of-many-holds-filled-the-disk.md) | A copy of many holds filled its machine's disk |
+| [691](bugs/bug-691-a-copy-of-many-holds-overfilled-the-budget.md) | A copy of many holds overfilled the memory budget |
+| [692](bugs/bug-692-storing-the-history-filled-the-disk.md) | Storing a day's history filled the leaders' disks |
+| [693](bugs/bug-693-recover-filled-the-disks.md) | `recover` filled the cluster's disks |
+| [694](bugs/bug-694-a-moved-replicas-folder-stayed.md) | A moved replica's folder stayed for good |
+| [695](bugs/bug-695-halves-kept-their-parents-snapshot.md) | After a doubling, restarts stayed slow |
+| [696](bugs/bug-696-a-copy-ran-ahead-of-its-disk.md) | A copy ran ahead of its disk, and so into the reserve |
