@@ -82,6 +82,33 @@ def test_history_is_served_after_its_store_has_moved_twice(start, tmp_path):
         wait_until("the status names it", lambda: named in str(status().json()["warnings"]))
 
 
+def test_a_hold_that_ended_after_its_store_was_detached_is_not_called_rejected(start, tmp_path):
+    """Bug 717."""
+
+    def read(hold):
+        answer = httpx.get(f"{dev.url}/v1/holds/{hold}", timeout=PATIENCE_S).json()
+        return answer.get("code") or answer["status"]
+
+    def void(hold):
+        httpx.post(f"{dev.url}/v1/holds/{hold}/void", timeout=PATIENCE_S).raise_for_status()
+
+    with start("--shards=1", *SHAPE, f"--store={(tmp_path / 'store').as_uri()}") as dev:
+        dev.run(BINARY, "wallet", "open", "1")
+        post(dev, "issues", to=1, amount=100)
+        with dev.client() as ledger:
+            early, late = (ledger.authorize(key=new_key(), payer=1, amount=1).id for _ in range(2))
+        void(early)
+        issue_until_forgotten(dev)
+        dev.run(BINARY, "store", "detach")
+        unstored = f"{dev.url}/v1/transfers/{issue_until_forgotten(dev)}"
+        wait_until(
+            "there is a gap", lambda: httpx.get(unstored, timeout=PATIENCE_S).is_client_error
+        )
+        assert read(late) == "active"
+        void(late)
+        assert (read(early), read(late)) == ("voided", "expired")
+
+
 def test_history_is_served_after_its_store_was_detached(start, tmp_path):
     first, second = (tmp_path / it for it in ["first", "second"])
 

@@ -212,7 +212,7 @@ impl Volumes {
         Ok(None)
     }
 
-    /// The events of a transfer, unless some part of it may have been in escrow as the shelf ends.
+    /// The events of a transfer, unless some part of it may have been in escrow or on hold as the shelf ends.
     async fn ended(&self, id: &TransferId) -> Result<Numbered> {
         let step_of = |event: &Event| match &event.fact {
             Fact::Transfer { transfer, step, .. } if transfer.id == *id => {
@@ -221,6 +221,11 @@ impl Volumes {
             _ => None,
         };
         let (events, mut unended) = (self.about((id, None)).await?, Vec::new());
+        let steps = || events.iter().filter_map(|it| Some(step_of(&it.1)?.1));
+        if steps().any(|it| matches!(it, Step::Held(_))) && steps().all(|it| it.release().is_none())
+        {
+            return Ok(Vec::new());
+        }
         for (_, event) in events.iter().rev() {
             match step_of(event) {
                 Some((leg, Step::Debited(_))) => unended.push(leg),
