@@ -857,3 +857,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [694](bugs/bug-694-a-moved-replicas-folder-stayed.md) | A moved replica's folder stayed for good |
 | [695](bugs/bug-695-halves-kept-their-parents-snapshot.md) | After a doubling, restarts stayed slow |
 | [696](bugs/bug-696-a-copy-ran-ahead-of-its-disk.md) | A copy ran ahead of its disk, and so into the reserve |
+| [715](bugs/bug-715-stale-follower-answered-for-its-shard.md) | A stale follower answered for its shard, and a rolled-back disk was believed |
+| [716](bugs/bug-716-export-across-a-gap.md) | The manual promised an export that a detached store cannot give |
+| [717](bugs/bug-717-ended-hold-read-rejected.md) | After `store detach`, a captured hold read as rejected |

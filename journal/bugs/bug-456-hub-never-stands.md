@@ -39,7 +39,7 @@ Such a disk never needed an answer from another shard, so a grace in which it re
 
 ## A disk without a mark
 
-**Fix.** With `strict = false`, relayed reports count for such a disk too, once some replica of every other shard has answered this process. It begins to ask them as soon as a report is relayed, and its grace begins only after the last answer.
+**Fix.** With `strict = false`, relayed reports count for such a disk too, once every other shard has answered this process. [One replica's answer is not enough](bug-715-stale-follower-answered-for-its-shard.md). It begins to ask them as soon as a report is relayed, and its grace begins only after the last answer.
 
 **Why it is safe.** The peers' evidence is the same by either route. Other shards were the reason to wait, and each has now had its say, and is asked for a whole grace more. That is more than a direct majority needs, with which a grace passes although no other shard answers.
 No message has changed, so it works at version 19.

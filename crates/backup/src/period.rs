@@ -134,7 +134,7 @@ impl Oldest {
                 }
             }
         }
-        bail!(EventsGone)
+        bail!("{EventsGone}, or those that lead back to its first balances; give --since too")
     }
 }
 

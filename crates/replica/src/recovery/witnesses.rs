@@ -68,8 +68,8 @@ pub(crate) struct Witnesses {
     next: Option<(Seat, Instant)>,
     /// Whether a mark or an operator has spoken for this disk.
     is_spoken_for: bool,
-    /// Without `strict`, the shards that have answered this process.
-    reached: BTreeSet<ShardId>,
+    /// Without `strict`, the replicas that have answered this process, and were sure of their term.
+    reached: BTreeSet<Node>,
     inquiry: Option<Inquiry>,
     reconciliation: Option<Inquiry>,
     /// The latest commit of our own shard that any witness has told of.
@@ -364,11 +364,16 @@ impl Witnesses {
     ) {
         self.note_commit(testimony.committed, consensus);
         self.lost.note(place.0, from.shard, testimony.vacancies);
-        if !place.0.settings.strict
-            && self.reached.insert(from.shard)
-            && self.reached.len() + 1 == place.0.shards.len()
-        {
-            consensus.handle_witnesses_reached();
+        let witness = Node { seat: testimony.seat, ..from };
+        if !place.0.settings.strict && testimony.term.is_some() && self.reached.insert(witness) {
+            // A minority may have missed whatever its shard has had from ours.
+            let is_heard = |shard| {
+                let reached = replicas(place.0, shard).filter(|it| self.reached.contains(it));
+                reached.count() > usize::from(place.0.seat_count() / 2)
+            };
+            if other_shards(place.0, place.1).all(is_heard) {
+                consensus.handle_witnesses_reached();
+            }
         }
         let Some(inquiry) = self.inquiry.as_mut().filter(|it| Some(it.name) == testimony.inquiry)
         else {

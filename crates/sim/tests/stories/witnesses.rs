@@ -534,3 +534,27 @@ fn so_such_a_disk_is_exposed_if_it_has_gone_back() {
     let ending = "trouble of seat 2 of alice => missing_commit\nit waits for good";
     a_disk_without_a_mark_hears_a_majority_through_a_peer("roll back", ending);
 }
+
+/// Bug 715. Seat 4 of Bob's shard has missed the payment, and is the only one there that Alice's shard reaches.
+#[test]
+fn but_the_answer_of_a_stale_follower_is_not_that_of_its_shard() {
+    tollgate_sim::tell(
+        "
+        set strict false
+        five seats
+        fund alice 100; fund bob 1
+        hand over leader of bob to seat 0
+        wait 200ms
+        save seat 2 of alice
+        cut 0,1,2 of alice from 3,4 of alice; cut 4 of bob from 0,1,2,3 of bob
+        cut 0,1,2 of alice from 4 of bob; cut 3,4 of alice from 0,1,2,3 of bob
+        pay alice bob 80 safe          => completed
+        stop seat 0 of alice; stop seat 1 of alice; stop seat 2 of alice
+        reconnect; cut 2 of alice from 3 of alice; cut 4 of bob from 0,1,2,3 of bob; cut 2,3,4 of alice from 0,1,2,3 of bob
+        separate bob from carol; separate bob from dave
+        roll back seat 2 of alice; wait 8000ms
+        trouble of seat 2 of alice     => no_majority
+        it waits for good
+        ",
+    );
+}

@@ -146,7 +146,7 @@ impl Consensus {
         self.recovery.rejoin.wants_witnesses(self.now, &self.config)
     }
 
-    /// Some replica of every other shard has answered this process.
+    /// A majority of every other shard has answered this process.
     pub fn handle_witnesses_reached(&mut self) {
         self.recovery.rejoin.note_witnesses_reached();
     }

@@ -22,7 +22,7 @@
 //!    *vouched for*, by a mark outside its volume or by an operator. A disk that is wrongly trusted may
 //!    have forgotten whole terms too, so the next election skips over them (see `forgotten_terms`).
 //!    A disk that is vouched for may hear that majority through a third replica (see `detours`).
-//!    Without `strict` so may any other, once every other shard has shown that it is within reach.
+//!    Without `strict` so may any other, once every other shard has answered it.
 //!
 //! A disk with any evidence against it may be the twin of one that is still in use. So may one that
 //! nothing vouches for, since a clone of a whole volume leaves no evidence. Its first floor therefore
@@ -171,7 +171,7 @@ pub(crate) struct Rejoin {
     refuted: bool,
     /// The last [inquiry](Self::inquiry) that every other shard has answered.
     answered: Option<u64>,
-    /// Whether some replica of every other shard has answered this process.
+    /// Whether every other shard has answered this process.
     has_reached_witnesses: bool,
     /// What our disk held as committed before we greeted anybody.
     first_commit: Option<Position>,
