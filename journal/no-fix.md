@@ -76,6 +76,12 @@ The client therefore holds the record, as a ticket, and is told whenever it show
 A firewall could once do the same, and [that had a fix](bugs/bug-59-refusal-ended-the-lease.md). Nothing final [rests on the lease](bugs/bug-58-roll-call-trusted-the-lease.md).
 The answer promises no more than any `tentative`: its ticket ends `reverted`, and no money moves twice.
 
+**A ticket that is first shown after the retention gets `expired`.** The ticket of a payment that completed and that of one which was lost then meet the same books. This is [bug 103](bugs/bug-103-ticket-outlives-the-retention.md).
+
+## Groups
+
+**A member that is cancelled before its group has come lacks `group` in its event.** To its shard, that cancel is the same as the cancel of a lone payment, and an event never changes. This is [bug 505](bugs/bug-505-cancelled-member-lacked-its-group.md).
+
 ## Until version 18 is finalized
 
 **A late freeze or unfreeze can undo a later one.** Let a wallet be unfrozen and then frozen, and let `{"frozen": false}` arrive. In one history it is a sending of the first call that TCP has held up, and in the other it is a new call. The cluster gets the same bytes at the same times.
@@ -118,6 +124,10 @@ The only remedy is to keep `288e0d4b` from leading, and that is what finalizing 
 
 **A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,
 and a retention forgets the balances from which the kept events would have to be added up. So the joined backup can equal a sound backup of a third history. [Bug 164](bugs/bug-164-joined-backup-was-restored.md) refuses those that contradict their books.
+
+**A store lacks what was committed after it last took anything.** A payment that was answered in that time, and one that was never sent, leave the same store. Only a store that is written before each answer would tell them apart, and payments would then stop with it. Nor does a surviving follower's copy prove a commit, so `recover` only names it. This is [bug 501](bugs/bug-501-last-commits-without-a-majority.md).
+
+**An export cannot bring balances forward across a gap in the history.** [Bug 716](bugs/bug-716-export-across-a-gap.md) has the two histories.
 
 **Events that are missing at the end of a file look like events that never happened.** A stream that was saved whole, and one whose last events a script has dropped, can be the same bytes. `recover` must take the first. Tollgate's own filters therefore [say that they filter](recovery.md), and an earlier release's streams have no runs to lose.
 

@@ -215,3 +215,20 @@ fn a_trial_leaves_a_later_batchs_money_although_that_batchs_row_is_late() {
         pay bob carol 60 safe as second           => completed",
     );
 }
+
+/// What is left of bug 339. Places are only in a leader's memory.
+#[test]
+#[should_panic(expected = "at `pay alice bob 70 safe as 1`")]
+fn a_payment_that_was_put_off_keeps_its_place_under_a_new_leader() {
+    tollgate_sim::tell(
+        "fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        slow disks of dave by 400ms
+        pay dave alice 80 instant                 => tentative
+        pay alice bob 70 safe                     => refused, FundsPending
+        heal
+        hand over leader of alice to seat 1
+        send alice carol 70 safe
+        wait 400ms
+        pay alice bob 70 safe as 1                => completed",
+    );
+}

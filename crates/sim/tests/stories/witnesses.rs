@@ -171,6 +171,25 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    nor_is_it_now_that_reports_may_go_through_another_shard: "
+        set rejoin_grace_ms 5000       # so that his shard elects nobody yet
+        {A_CREDIT_ON_ONE_DISK}
+        fund dave 1
+        stop shard of alice; stop seat 0 of bob; kill seat 1 of bob; kill seat 2 of bob; reconnect
+        save seat 0 of bob
+        cut 0 of bob towards 1,2 of bob; cut 0,1,2 of bob from 0,1,2 of carol; cut 0,1,2 of bob from 0,1,2 of dave
+        wipe seat 0 of bob; launch seat 1 of bob; launch seat 2 of bob
+        wait 200ms                     # the empty disk meets its peers
+        reconnect; cut 1,2 of bob towards 0 of bob; cut 0,1,2 of bob from 0,1,2 of carol; cut 0,1,2 of bob from 0,1,2 of dave
+        wait 200ms                     # they meet it, and their answers are lost
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 2000ms
+        trouble of seat 0 of alice     => awaits_shards
+        roll back seat 0 of bob        # the true disk returns
+        reconnect
+        wait 8000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
 }
 
 fn only_a_superseded_disk_has_a_commit(ending: &str) {
