@@ -41,7 +41,7 @@ The test ends at two vacancies. It does not go on to lose a commit, which takes 
 
 | the seat | what it does | why that is safe |
 |---|---|---|
-| has rejoined | Once all five have committed again, it gives up its floor and marks its disk as doubted, as a holder that resigns does. It then claims and rejoins through the leader | That is a restart on a copy of its own disk, which may happen at any time. With its old floor, its claim could outrank a twin that has helped with later commits |
+| has rejoined | Once all five have committed again, and [a leader can do without it](bug-700-needed-replica-doubted-itself.md), it gives up its floor and marks its disk as doubted, as a holder that resigns does. It then claims and rejoins through the leader | That is a restart on a copy of its own disk, which may happen at any time. With its old floor, its claim could outrank a twin that has helped with later commits |
 | waits after a reboot | It claims at once, if three of its four peers report and none has its vacancy | A claim is no vote, and it still needs a floor from peers that have heard the claim. A vacancy has an effect only once all four survivors have it, so this one has had none. `tollgate lost` for the fourth peer led to the same state |
 
 Waiting for a second round of commits was the other option. It misses a disk that is put back later, and a message that is held up.

@@ -194,3 +194,69 @@ fn a_vacancy_that_its_seat_has_outranked_never_counts() {
 fn even_if_that_seat_has_kept_its_mark() {
     after_the_askers_death(waiting_with_marks(&[B])).commit();
 }
+
+/// The others have promised in vain to vacate B. All five have committed since, under A, but B is cut off
+/// from all who hold a promise.
+fn with_promises_that_b_has_not_heard_of() -> Shard {
+    let mut shard = waiting_with_marks(&[B]);
+    shard.run(ms(100));
+    let syncs = shard.machines[C].syncs;
+    shard.until("C promises", |it| it.machines[C].syncs > syncs);
+    shard.crash(A);
+    shard.start_all();
+    shard.until("all five have rejoined", |it| {
+        (0..5).all(|id| it.process(id).consensus.recovering().is_none())
+    });
+    shard.cut(&[B], &OTHERS);
+    shard.commit();
+    hand_over(&mut shard, A);
+    shard.commit();
+    shard.run(ms(3000));
+    shard
+}
+
+fn hand_over(shard: &mut Shard, to: Id) {
+    let leader = shard.leader().unwrap();
+    shard.act(leader, |it, now| it.consensus.hand_over(now, Some(to as u8)));
+    shard.until("the lead is handed over", |it| it.leader() == Some(to));
+}
+
+/// Bug 700.
+#[test]
+fn a_seat_keeps_its_floor_while_the_shard_needs_it_and_ends_the_promise_later() {
+    let mut shard = with_promises_that_b_has_not_heard_of();
+    let holder = |it: &Shard| it.process(B).consensus.holders()[B];
+    let before = holder(&shard);
+    [3, 4].into_iter().for_each(|id| shard.crash(id));
+    shard.run(ms(10));
+    shard.cuts.clear();
+    shard.run(ms(3000));
+    shard.commit();
+    shard.start_all();
+    shard.until("B claims its seat", |it| holder(it) > before);
+    shard.commit();
+}
+
+/// Bug 700. B hears three sound peers, but their leader reaches only one of the other two.
+#[test]
+fn so_does_one_without_which_the_others_reach_no_majority() {
+    let mut shard = with_promises_that_b_has_not_heard_of();
+    shard.crash(4);
+    shard.cut(&[A, C], &[3]);
+    shard.run(ms(1000));
+    shard.cuts.retain(|&(from, to)| from != B && to != B);
+    shard.run(ms(3000));
+    shard.commit();
+}
+
+#[test]
+fn a_seat_that_leads_hands_over_and_then_ends_the_promise() {
+    let mut shard = with_promises_that_b_has_not_heard_of();
+    let holder = |it: &Shard| it.process(B).consensus.holders()[B];
+    let before = holder(&shard);
+    shard.cuts.clear();
+    hand_over(&mut shard, B);
+    assert_eq!(holder(&shard), before);
+    shard.until("B claims its seat", |it| holder(it) > before);
+    shard.commit();
+}

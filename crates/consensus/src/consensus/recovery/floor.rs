@@ -11,6 +11,7 @@ impl Consensus {
     /// Runs in each poll.
     pub(crate) fn advance_recovery(&mut self) {
         self.note_boot_synced();
+        self.conclude_muster();
         if self.is_resigned() {
             self.greet();
         } else if self.recovery.rejoin.is_under_way() {

@@ -73,6 +73,9 @@ pub(super) struct Recovery {
     promise: Option<Promise>,
     /// When it next tells the seat that this is about.
     remind_at: Instant,
+    muster: Option<promises::Muster>,
+    /// Whether it has tried to hand over, so as to end a promise about its own seat.
+    has_left_lead: bool,
     detours: detours::Detours,
     resignation: Option<bequests::Resignation>,
     kept: Option<bequests::Kept>,
@@ -109,6 +112,8 @@ impl Recovery {
             canvass: None,
             promise,
             remind_at: now,
+            muster: None,
+            has_left_lead: false,
             detours: Default::default(),
             resignation: None,
             kept: None,
@@ -171,7 +176,7 @@ impl Recovery {
     /// Another process holds `seat` now.
     pub fn forget(&mut self, seat: Seat) {
         self.rejoin.forget(seat);
-        self.canvass = None;
+        (self.canvass, self.muster) = (None, None);
         self.other_history[usize::from(seat)] = false;
     }
 }

@@ -12,12 +12,15 @@
 //! at any moment. It ends only once the seat's holder has risen to that vacancy, or above it.
 //!
 //! So whoever has given a promise keeps telling the seat that it is about. If that seat is there after all, it
-//! makes a claim, which outranks the vacancy wherever that may lie.
+//! makes a claim, which outranks the vacancy wherever that may lie. A seat that has rejoined must give up its floor
+//! for that, and only a leader can give it another. So it first makes sure that one can do without it.
 
-use super::{Consensus, Shipped};
+use std::time::Instant;
+
+use super::{Ask, Consensus, Shipped};
 use crate::Seat;
 use crate::entry::{BySeat, Position};
-use crate::message::Body;
+use crate::message::{Body, RecoveryReport};
 use crate::outbox::After;
 use crate::record::{Doubt, Promise};
 
@@ -26,6 +29,16 @@ use crate::record::{Doubt, Promise};
 pub(super) struct Canvass {
     promise: Promise,
     given: BySeat<bool>,
+}
+
+/// What the peers have answered to a replica that would give up its floor.
+pub(super) struct Muster {
+    /// Answers count only until then, so that a pause or a cut cannot make old ones look new.
+    until: Instant,
+    /// The peers that have rejoined, and have a commit of the present leader.
+    is_sound: BySeat<bool>,
+    /// The seats that this leader has just heard, and its own.
+    is_led: BySeat<bool>,
 }
 
 impl Consensus {
@@ -87,8 +100,49 @@ impl Consensus {
         if self.may_claim_without_floor() {
             self.claim_seat(None);
         } else if self.may_give_up_floor() && self.have_all_committed_beyond(promise.asked_at) {
-            // With its old floor, its claim could outrank a twin that has helped with later commits.
+            self.begin_muster();
+        }
+    }
+
+    fn begin_muster(&mut self) {
+        if self.recovery.muster.is_none() {
+            let until = self.now + self.config.election_timeout;
+            let nobody = BySeat::default();
+            self.recovery.muster = Some(Muster { until, is_sound: nobody, is_led: nobody });
+            self.config.peers().for_each(|seat| self.owe_report(seat, Ask::Yes));
+        }
+    }
+
+    /// Takes a report that has come directly.
+    pub(super) fn note_mustered(&mut self, from: Seat, report: &RecoveryReport) {
+        let (term, lately) = (self.term(), 2 * self.config.heartbeat);
+        let Some(muster) = &mut self.recovery.muster else { return };
+        let is_sound = !report.needs_floor
+            && report.doubt == Doubt::None
+            && (report.term, report.committed.term) == (term, term);
+        muster.is_sound[usize::from(from)] = is_sound;
+        if is_sound && report.may_serve {
+            muster.is_led = report.silences.map(|silence| silence <= lately);
+            muster.is_led[usize::from(from)] = true;
+        }
+    }
+
+    /// Gives up its floor if a leader has a sound majority without it. With its old floor, its claim could
+    /// outrank a twin that has helped with later commits.
+    pub(super) fn conclude_muster(&mut self) {
+        self.recovery.muster.take_if(|it| self.now >= it.until);
+        let Some(Muster { is_sound, is_led, .. }) = self.recovery.muster else { return };
+        let leads = self.role.leads();
+        let counts = |&seat: &usize| is_sound[seat] && (leads || is_led[seat]);
+        let others = self.config.peers().map(usize::from).filter(counts);
+        if others.count() < self.config.majority() || !self.may_give_up_floor() {
+            return;
+        }
+        if !leads {
             self.give_up_floor(self.now);
+        } else if !std::mem::replace(&mut self.recovery.has_left_lead, true) {
+            // Only a successor can show that the others reach each other. If they do not, one try is enough.
+            self.hand_over(self.now, None);
         }
     }
 

@@ -129,7 +129,10 @@ impl Consensus {
             self.log_fetch.note_log(self.now, from, last);
         }
         match way {
-            Way::Direct => self.recovery.rejoin.note_report(self.now, from, report),
+            Way::Direct => {
+                self.note_mustered(from, &report);
+                self.recovery.rejoin.note_report(self.now, from, report)
+            }
             Way::Relayed | Way::Tunnelled => {
                 self.recovery.rejoin.note_relayed_report(self.now, from, report)
             }
