@@ -13,7 +13,7 @@
 
 - Such a leader first applies the log that it has inherited, and then proposes the halving only if the books would take it. Otherwise it proposes nothing, and shows `predates_doubling`. This holds however it was elected, also by `vouch` or with `strict = false`.
 - A leader that has refused an entry itself does not count as diverged for that.
-- `trust-disk` is refused for a replica whose log ends before the last doubling's pause, unless a peer has reported a longer one. An old disk beside a current one therefore still takes the order. So does an empty disk beside the old one, since a report does not say what a log holds. The first rule then applies.
+- `trust-disk` is refused for a replica whose log ends before the last doubling's pause, unless a peer has reported a longer one. An old disk beside a current one therefore still takes the order. So does an empty disk beside the old one, since a report does not say what a log holds. Since [bug 701](bug-701-later-disk-was-called-diverged.md), that log then wins no election.
 
 **Why it does not serve.** The halves inherit each channel where it ended. An old disk has receipts in escrow, and no order of the halves' channels says where those belong. But it can serve the cluster from before the doubling, and `docs/disks.md` has the steps.
 

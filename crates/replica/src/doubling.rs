@@ -29,7 +29,7 @@ use tollgate_wire::{
 };
 
 pub(crate) use self::halving::{
-    awaits_halving, cannot_halve, halving, longest_log_predates_doubling,
+    Eligibility, awaits_halving, cannot_halve, halving, log_predates_doubling,
 };
 use self::{
     asking::{Asking, Preparing},

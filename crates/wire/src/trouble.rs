@@ -158,8 +158,9 @@ impl Trouble {
                  another machine with `tollgate move`."
             }
             Self::PredatesDoubling => {
-                "Bring back a disk from after `tollgate reshard`, or restore a backup. If there is \
-                 neither, keep this disk, and see \"A disk from before a doubling\" in docs/disks.md."
+                "Bring back a disk from after `tollgate reshard`, and run `tollgate trust-disk` for \
+                 it if it waits. Or restore a backup. If there is neither, keep this disk, and see \
+                 \"A disk from before a doubling\" in docs/disks.md."
             }
             Self::Refused => "Ask with the root token, which even an empty replica knows.",
             Self::NoMajority { .. } => {

@@ -423,13 +423,16 @@ impl<A: Archive> Replica<A> {
     /// Whether every disk of its shard is known to be from before a doubling.
     pub(super) fn predates_doubling(&self) -> bool {
         let is_hopeless = || self.trouble() == Some(Trouble::DoubtedMajority);
-        self.leads_unhalvable_books() || (self.would_trust_undoubled_disk() && is_hopeless())
+        self.leads_unhalvable_books()
+            || self.eligibility.has_rejoined_barred(&self.consensus)
+            || (self.would_trust_undoubled_disk() && is_hopeless())
     }
 
     /// Whether the [override](Self::trust_disk) would have its shard go on from before a doubling, which it cannot.
     pub fn would_trust_undoubled_disk(&self) -> bool {
         let books = (self.applied, self.books());
-        doubling::longest_log_predates_doubling(self.cluster(), books, &self.consensus)
+        self.consensus.waits_with_longest_log()
+            && doubling::log_predates_doubling(self.cluster(), books, &self.consensus)
             && !self.is_joiner()
     }
 
