@@ -860,3 +860,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [715](bugs/bug-715-stale-follower-answered-for-its-shard.md) | A stale follower answered for its shard, and a rolled-back disk was believed |
 | [716](bugs/bug-716-export-across-a-gap.md) | The manual promised an export that a detached store cannot give |
 | [717](bugs/bug-717-ended-hold-read-rejected.md) | After `store detach`, a captured hold read as rejected |
+| [700](bugs/bug-700-needed-replica-doubted-itself.md) | A sound replica doubted itself while its shard needed it |
+| [701](bugs/bug-701-later-disk-was-called-diverged.md) | A disk from after a doubling was called diverged |
+| [702](bugs/bug-702-steps-with-a-process-per-replica.md) | The steps back from a doubling failed with a process for each replica |
