@@ -252,4 +252,4 @@ Six instant payments were reverted, and 35,303 transfers passed their deadline a
 
 ## A lead: `dev` on a machine with other ephemeral ports
 
-On machines whose ephemeral ports are 16384 to 32767, `dev --port 0` hung or failed. One start with `--port 7400` hung there too. Neither was diagnosed, and neither has a test.
+On machines whose ephemeral ports are 16384 to 32767, `dev --port 0` hung or failed. One start with `--port 7400` hung there too. That was [bug 670](bugs/bug-670-dev-lost-its-ports.md).

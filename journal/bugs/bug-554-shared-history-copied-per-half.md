@@ -13,3 +13,4 @@
 **Cost.** The halves on one server copy in up to one more round for each doubling, and each starts once more. A machine that restores an upper half needs the files of events of the shards that it came from. Backups have a new field in format 12.
 
 **What is left.** Each half has its own index of undated keys, as the halves of a running server come to have. A replica with a process of its own still copies all of its history.
+An independent tester of this fix (a model) also found that a half whose copy takes about 2 s may not link at all. With 1.2 million payments, six refills of eight took up to three times a peer's room, and with 4 million none of four did. The likely cause is that the halves' first copies begin before their server has compared them. It has no test.
