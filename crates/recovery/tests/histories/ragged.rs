@@ -8,7 +8,7 @@ use tollgate_recovery::{Mode, Record};
 
 use crate::{Given, for_each_seed, lost::History, named, restored::Restored, status};
 
-/// Bug 642. Wallet 1 is forced to pay more than it has, and may have been paid that by wallet 2, which lacks it too.
+/// Bugs 642 and 707. Wallet 1 is forced to pay more than it has, and may have been paid that by wallet 2, which lacks it too.
 #[test]
 fn a_recent_forced_payment_makes_only_a_debt_that_its_lane_proves() {
     let pay = |id: &str, to: &str| {
@@ -24,7 +24,9 @@ fn a_recent_forced_payment_makes_only_a_debt_that_its_lane_proves() {
         (Mode::PastGaps, vec![&credited], false),
         (Mode::PastGaps, vec![&funded, &debited, &credited], false),
         (Mode::PastGaps, vec![&debited, &credited], true),
-        (Mode::Ordinary, vec![&funded, &debited, &credited], true),
+        (Mode::Ordinary, vec![&funded, &debited, &credited], false),
+        (Mode::Ordinary, vec![&debited, &credited], true),
+        (Mode::Ordinary, vec![&debited, &credited, &funded], true),
     ] {
         let mut given = Given::store(&history);
         given.events.clear();
@@ -46,18 +48,22 @@ fn a_recent_forced_payment_makes_only_a_debt_that_its_lane_proves() {
         let report = given.run(&mut restored, mode, usize::MAX).unwrap();
         let is_applied = status(&restored.shards, &forced.part_id()).is_some();
         let is_left_out = named(report.left_out.iter().map(|it| &it.name)).contains(&forced.id);
+        assert_eq!([is_applied, !is_left_out], [makes_debt; 2], "{report:?}");
+        // An ordinary run names only the debt of a wallet for which it leaves something out.
         let is_named = report.debts.iter().any(|it| it.0 == forced.id.wallet);
-        assert_eq!([is_applied, !is_left_out, is_named], [makes_debt; 3], "{report:?}");
+        let is_plain = mode == Mode::Ordinary && report.left_out.is_empty();
+        assert_eq!(is_named, makes_debt && !is_plain, "{report:?}");
     }
 }
 
-/// Bug 646.
+/// Bugs 646 and 707.
 #[test]
 fn a_recent_refund_stands_only_with_its_payment() {
-    for seed in 0..500 {
+    let orders = [&[Mode::PastGaps][..], &[Mode::Ordinary], &[Mode::Ordinary, Mode::PastGaps]];
+    for (seed, modes) in (0..500).flat_map(|seed| orders.map(|it| (seed, it))) {
         let history = History::new(&mut StdRng::seed_from_u64(seed), false);
         let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
-        given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+        modes.iter().for_each(|&it| _ = given.run(&mut restored, it, usize::MAX).unwrap());
         let is_paid = |id: &PartId| status(&restored.shards, id) == Some(Status::Completed);
         for (refund, ..) in given.steps() {
             let is_old =
@@ -66,6 +72,46 @@ fn a_recent_refund_stands_only_with_its_payment() {
                 continue;
             };
             assert!(is_paid(payment) || given.steps().any(is_old), "seed {seed}: {refund:?}");
+        }
+    }
+}
+
+/// Bug 707. Only a credit or an end that is missing may hold up a recent refund or forced payment.
+#[test]
+fn an_ordinary_run_leaves_nothing_out_of_a_whole_store() {
+    for_each_seed(|seed, rng| {
+        let history = History::new(rng, seed % 2 == 0);
+        let given = Given { recent_after_ms: 0, ..Given::files(&history, |_, _| true) };
+        let mut restored = Restored::new(&history.backup, seed);
+        let report = given.run(&mut restored, Mode::Ordinary, usize::MAX).unwrap();
+        assert!(report.stops.is_empty() && report.left_out.is_empty(), "{report:?}");
+    });
+}
+
+/// Bug 707.
+#[test]
+fn an_ordinary_run_forces_no_recent_debt_on_a_wallet_that_lacks_an_earlier_credit() {
+    for seed in 0..500 {
+        let history = History::new(&mut StdRng::seed_from_u64(seed), false);
+        let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
+        let report = given.run(&mut restored, Mode::Ordinary, usize::MAX).unwrap();
+        let is_applied = |it: &Transfer| status(&restored.shards, &it.part_id()).is_some();
+        for &(wallet, _) in &report.debts {
+            let mut lacks_credit = false;
+            // The last of its debits that is applied, if that is a recent forced one, with whether it lacked a credit.
+            let mut last = None;
+            for (part, step, at_ms) in given.steps() {
+                lacks_credit |=
+                    *step == Step::Credited && part.payee() == Some(wallet) && !is_applied(part);
+                if part.id.wallet == wallet
+                    && matches!(step, Step::Completed | Step::Debited(_))
+                    && is_applied(part)
+                {
+                    last =
+                        (part.is_forced() && at_ms > given.recent_after_ms).then_some(lacks_credit);
+                }
+            }
+            assert_ne!(last, Some(true), "seed {seed}: wallet {wallet}");
         }
     }
 }
