@@ -13,6 +13,7 @@ use self::lines::{Line, Rule};
 use crate::{
     Plan, Report, Stop,
     escrow::Escrow,
+    funding::Funding,
     item::Item,
     lane::{Entry, Versions},
     loose::Loose,
@@ -80,6 +81,7 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
         late: Vec::new(),
         late_holds: HashSet::default(),
         awaited: plan.refunded.clone(),
+        funding: Funding::default(),
         forced: BTreeMap::new(),
         report: Report::default(),
     };
@@ -90,7 +92,7 @@ pub async fn recover(shards: &mut impl Shards, plan: &Plan<'_>, mode: Mode) -> R
         driver.pass_gaps(&mut lanes).await?;
         driver.apply_recent(&mut lanes).await?;
     } else {
-        driver.drive(&mut lanes, Rule::Exact).await?;
+        driver.apply_prefixes(&mut lanes).await?;
     }
     driver.await_escrow().await?;
     driver.close_wallets(&mut lanes).await?;
@@ -118,6 +120,7 @@ struct Driver<'a, S> {
     late_holds: HashSet<TransferId>,
     /// The payments that recent refunds name, until they have been applied.
     awaited: HashSet<TransferId>,
+    funding: Funding,
     /// The payers of forced payments, each with whether its funding may be lost without a trace. Their shards take any
     /// such debt for an intended one.
     forced: BTreeMap<WalletId, bool>,
@@ -139,6 +142,30 @@ impl<S: Shards> Driver<'_, S> {
             }
         }
         Ok(())
+    }
+
+    /// Applies each lane as far as nothing is missing.
+    async fn apply_prefixes(&mut self, lanes: &mut [Line<'_>]) -> Result<()> {
+        self.funding = Funding::new(self.plan)?;
+        if !self.awaited.is_empty() || !self.funding.is_empty() {
+            // The cluster may have a payment whose debit the input lacks.
+            let loose = Loose::new(self.plan).into_items(self.plan);
+            for (item, fit) in self.try_each(loose, false).await? {
+                if !matches!(fit, Fit::Refused(_)) {
+                    self.stop_awaiting(&item);
+                }
+            }
+        }
+        self.drive(lanes, Rule::Exact).await
+    }
+
+    fn stop_awaiting(&mut self, item: &Item) {
+        if !self.awaited.is_empty() || !self.funding.is_empty() {
+            for (part, _) in item.parts() {
+                self.awaited.remove(&part.id);
+                self.funding.note_applied(&part.id);
+            }
+        }
     }
 
     /// Applies all that is not recent.
@@ -396,9 +423,7 @@ impl<S: Shards> Driver<'_, S> {
         let may_be_lost = self.mode == Mode::PastGaps
             && (!item.has_place() || self.is_recent(item) || !self.plan.gaps().is_empty());
         item.forced_payers().for_each(|it| *self.forced.entry(it).or_default() |= may_be_lost);
-        if !self.awaited.is_empty() {
-            item.parts().for_each(|(it, _)| _ = self.awaited.remove(&it.id));
-        }
+        self.stop_awaiting(item);
         self.shards.note_recovered(&item.outcome);
     }
 

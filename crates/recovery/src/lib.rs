@@ -5,7 +5,9 @@
 //! short only has to wait, and no clock decides anything.
 //!
 //! **An ordinary run** applies a prefix of each lane, and skips nothing. A lane stops at a gap, at a debit whose end
-//! is not known, at a refusal, or where its payer's money does not come. More input only lengthens the prefixes.
+//! is not known, at a refusal, or where its payer's money does not come. It also stops at a recent refund without
+//! its payment, and at a recent forced payment that is short while its payer lacks a credit. More input only lengthens
+//! the prefixes.
 //!
 //! **The last run** passes all of those. It lends to a payer whose funding is lost, and guesses the ends that nobody
 //! has recorded. That cannot be taken back, so the shards then refuse other input. In the [recent](Input::recent_after_ms)
@@ -17,6 +19,7 @@
 mod driver;
 mod escrow;
 mod extent;
+mod funding;
 mod input;
 mod item;
 mod lane;

@@ -9,7 +9,7 @@ use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use tollgate_ledger::{
     Amount, Fact, PartId, Reason, RunEntry, RunFact, RunId, RunRecord, ShardId, Step, Tally,
-    Transfer, TransferId, with_encoding,
+    Transfer, TransferId, WalletId, with_encoding,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,6 +38,8 @@ pub struct Plan<'a> {
     paid: BTreeMap<(TransferId, u8), Option<Amount>>,
     /// Those of the payments that the input may bring back, as the backup may lack them.
     pub(crate) refunded: HashSet<TransferId>,
+    /// The payers of the recent forced payments.
+    pub(crate) recently_forced: HashSet<WalletId>,
 }
 
 impl<'a> Plan<'a> {
@@ -53,6 +55,7 @@ impl<'a> Plan<'a> {
             uncounted: HashMap::default(),
             paid: BTreeMap::new(),
             refunded: HashSet::default(),
+            recently_forced: HashSet::default(),
         };
         plan.read_lanes()?;
         for fact in &plan.input.wallets {
@@ -91,6 +94,9 @@ impl<'a> Plan<'a> {
         let place = (number > self.input.shared_through(lane)).then_some((lane, number));
         if let Fact::Transfer { transfer, step, .. } = fact {
             self.stories.note(transfer, step, place, at_ms)?;
+            let is_recent = at_ms > self.input.recent_after_ms;
+            self.recently_forced
+                .extend((is_recent && transfer.is_forced()).then_some(transfer.id.wallet));
         }
         self.retries.note(fact);
         let Some(place) = place else { return Ok(()) };

@@ -19,7 +19,8 @@ pub(super) const OPENINGS_AT_ONCE: usize = 1 << 16;
 /// What becomes of a line whose first outcome does not fit.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Rule {
-    /// It stops there.
+    /// It stops there. A recent refund needs its payment, and a recent forced payment its money or its
+    /// [`Funding`](crate::funding::Funding).
     Exact,
     /// The outcome is sent again with [`Recovered::Lending`]. If even that is refused, it is named and dropped.
     Lenient,
@@ -253,13 +254,24 @@ impl<S: Shards> Driver<'_, S> {
             request.truncate(RECOVERY_WORK_MAX.saturating_sub(1 + line.items[0].outcome.work()));
             let lends = line.is_last_try && rule == Rule::Lenient;
             request.extend(lends.then_some((Recovered::Lending, true)));
-            request.extend((rule == Rule::Skipping).then_some((Recovered::Unforced, true)));
+            let is_recent = |it: &Item| {
+                rule.skips()
+                    || rule == Rule::Exact
+                        && line
+                            .source
+                            .as_ref()
+                            .is_some_and(|source| source.is_recent(it.number, false))
+            };
+            let is_unproven = |it: &Item| is_recent(it) && self.funding.is_lacking(it);
+            let is_unforced = rule == Rule::Skipping || is_unproven(&line.items[0]);
+            request.extend(is_unforced.then_some((Recovered::Unforced, true)));
             let skipped = request.len();
             let is_early =
-                |it: &Item| rule.skips() && it.refunded().any(|it| self.awaited.contains(it));
+                |it: &Item| is_recent(it) && it.refunded().any(|it| self.awaited.contains(it));
             let early = line.batch(skipped).position(is_early);
             // An early refund is only checked, and ends the request.
             let batch = line.batch(skipped).take(early.map_or(usize::MAX, |it| it + 1));
+            let batch = batch.take_while(|it| is_unforced || !is_unproven(it));
             request.extend(
                 batch.map(|it| (it.outcome.clone(), !self.pays_unpayable(it) && !is_early(it))),
             );
@@ -278,7 +290,11 @@ impl<S: Shards> Driver<'_, S> {
                 let is_dropped = was_last_try || planted::bug("recovery-skips-a-misfit");
                 if is_misfit && !is_dropped {
                     let (item, is_refused) = (&line.items[0], fit != Fit::Short);
-                    let why = self.explain(item, fit);
+                    let why = if waits {
+                        "its payment is left out".into()
+                    } else {
+                        self.explain(item, fit)
+                    };
                     if is_refused && rule == Rule::Exact {
                         self.report.refused.push((item.name(), why.clone()));
                     }
