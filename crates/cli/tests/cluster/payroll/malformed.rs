@@ -123,6 +123,8 @@ async fn a_row_that_can_be_read_in_two_ways_needs_a_total_although_no_row_looks_
         ("to,amount,reference\n11,12,5\n", 12),
         ("to,amount,reference\n11,1,200 EUR\n", 1),
         ("to,amount,reference\n11,1,200 US dollars\n", 1),
+        ("to,amount,reference\n11,1,200 USD Jan 2027\n", 1),
+        ("to,amount,reference\n11,1,200€ for Q1\n", 1),
         ("to,amount,reference\n11,12,50 Swiss francs\n", 12),
         ("to,amount,reference\n11,12,50€\n", 12),
     ]
