@@ -111,7 +111,10 @@ fn is_number(cell: &str) -> bool {
         && cell.bytes().all(|it| it.is_ascii_digit() || it == b'.')
 }
 
-/// A cell without the words and signs after its last digit, which may name a currency.
+/// The number that a cell begins with, if what follows may name a currency. That of `01/2027` or `12-345` is part of a code.
 fn without_unit(cell: &str) -> &str {
-    cell.trim_end_matches(|it: char| !it.is_ascii_digit())
+    let rest = cell.trim_start_matches(|it: char| it.is_ascii_digit() || it == '.');
+    let word = rest.split(char::is_whitespace).next().unwrap_or(rest);
+    let is_code = word.contains(|it: char| it.is_ascii_digit());
+    if is_code { cell } else { cell[..cell.len() - rest.len()].trim_end_matches('.') }
 }
