@@ -101,7 +101,8 @@ impl Plan {
             }
         }
         let differs = |it: &&Holds| {
-            let (captured, (recognised, wanted)) = (it.captured.unwrap_or(0), sums[&it.payer]);
+            let captured = it.captured.unwrap_or(0);
+            let (recognised, wanted) = sums.get(&it.payer).copied().unwrap_or_default();
             captured > recognised || wanted > captured + u128::from(it.unspent.0)
         };
         holds.values().find(differs).map(|it| Stop::DiffersFromUnrecorded(it.payer))

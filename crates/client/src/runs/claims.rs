@@ -19,7 +19,7 @@ use tollgate_wire::{Reply, Request};
 use super::{
     holds::{Holds, Series},
     keys,
-    origin::{is_recovered, recovered_label, run_of, tells_of_paid_rows},
+    origin::{is_recovered, is_settled, recovered_label, run_of},
     requests::{ROWS_AT_ONCE, Requests, invalid, unless_hidden},
 };
 use crate::{Client, Error};
@@ -30,6 +30,8 @@ pub struct Claimant {
     pub run: RunId,
     /// Whether it is known to have paid from that wallet.
     pub has_paid: bool,
+    /// Whether this claim is only for rows that another payer or some program has paid.
+    pub is_settled: bool,
 }
 
 /// Cancels a `hold` unless its key is used. Gives the run that then has the key.
@@ -60,8 +62,9 @@ async fn read_list(
     let read = |nth| async move {
         let id = TransferId { wallet, key: keys::of_namesake(name, nth) };
         let Some(found) = unless_hidden(requests.look_up(&id).await)? else { return Ok(None) };
-        let has_paid = tells_of_paid_rows(&found.transfer);
-        Ok(Some((nth, run_of(&found.transfer).map(|run| Claimant { run, has_paid }))))
+        let is_settled = is_settled(&found.transfer);
+        let has_paid = is_settled || is_recovered(&found.transfer);
+        Ok(Some((nth, run_of(&found.transfer).map(|run| Claimant { run, has_paid, is_settled }))))
     };
     let mut list = Vec::new();
     loop {
@@ -106,11 +109,13 @@ pub async fn begun(
     let mut first = Series::default();
     first.read(requests, (wallet, name), &RunId { owner: None, name: name.clone() }).await?;
     let find = |listed: Claimant| async move {
-        if listed.has_paid {
+        if listed.has_paid && !listed.is_settled {
             return Ok(vec![listed]);
         }
         let stem = (wallet, keys::next_stem(name, listed.run.owner));
-        Ok(Series::find(requests, stem, &listed.run).await?.0.begun)
+        let mut begun = Series::find(requests, stem, &listed.run).await?.0.begun;
+        begun.extend(listed.is_settled.then_some(listed));
+        Ok(begun)
     };
     let listed = read_list(requests, (wallet, name)).await?.into_iter().flatten();
     let later = requests.each(("finding holds", ROWS_AT_ONCE), listed, find).await?;

@@ -146,6 +146,7 @@ impl<'a> Driver<'a> {
         let began = Instant::now();
         // The holds come first, so that each has no less than the rows that are then found due.
         self.survey_holds().await?;
+        self.recorded.read_filed().await?;
         self.plan =
             Plan::make(self.requests, self.run, &self.recorded, (&self.paid, &self.holds)).await?;
         let barred = self.holds.values().find_map(|it| it.barred.clone());
@@ -317,9 +318,9 @@ impl<'a> Driver<'a> {
         Ok((!is_recorded).then_some(Round::Overtaken))
     }
 
-    /// Lets other runs find the rows that a program has paid under their own keys, although this call records no
+    /// Lets later calls and other runs find the rows that a program has paid under their own keys, although this call records no
     /// revision. It does not if the call may have stopped for a wrong name or owner.
-    async fn file_paid_rows(&self, stop: &Stop) -> Result<(), Error> {
+    async fn file_paid_rows(&mut self, stop: &Stop) -> Result<(), Error> {
         let is_named_rightly = match stop {
             Stop::Unfunded { .. }
             | Stop::Unpayable
@@ -342,7 +343,7 @@ impl<'a> Driver<'a> {
         let paid = self.plan.lines.iter().filter(|it| it.is_new && it.is_paid_by_program());
         let rows = Vec::from_iter(paid.map(|it| it.row.clone()));
         if !rows.is_empty() {
-            self.recorded.file(&rows).await?;
+            self.recorded.file(rows).await?;
             self.sign_for_paid_rows().await?;
         }
         Ok(())

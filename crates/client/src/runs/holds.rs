@@ -139,7 +139,11 @@ impl Series {
             );
             let captured = hold.transfer.amount - unspent;
             let begun = holder.clone().filter(|_| state.released < hold.transfer.amount);
-            self.begun.extend(begun.map(|run| Claimant { run, has_paid: !captured.is_zero() }));
+            self.begun.extend(begun.map(|run| Claimant {
+                run,
+                has_paid: !captured.is_zero(),
+                is_settled: false,
+            }));
             if holder.is_some_and(|it| it != *run) {
                 continue;
             }

@@ -40,12 +40,13 @@ impl Plan {
         let payers = BTreeSet::from_iter(payers);
         let find = |payer| async move {
             let mut seen = HashSet::from([run.id.owner]);
-            let begun = claims::begun(requests, (payer, &run.id.name)).await?;
+            let mut begun = claims::begun(requests, (payer, &run.id.name)).await?;
+            begun.sort_by_key(|it| it.is_settled);
             let others = begun.into_iter().filter(|it| seen.insert(it.run.owner));
-            Ok(Vec::from_iter(others.map(|it| (payer, it.run))))
+            Ok(Vec::from_iter(others.map(|it| ((payer, it.run), it.is_settled))))
         };
         let found = requests.each(("finding holds", ROWS_AT_ONCE), payers, find);
-        let namesakes = Vec::from_iter(found.await?.into_iter().flatten());
+        let (namesakes, are_settled): (Vec<_>, Vec<_>) = found.await?.into_iter().flatten().unzip();
 
         let (this, mut seen) = (&*self, HashSet::new());
         let compare = |(payer, other): (WalletId, RunId)| async move {
@@ -78,8 +79,16 @@ impl Plan {
         }
         let is_settled = !self.lines.iter().any(is_unseen)
             || revision > 0 && self.lines.iter().any(|it| it.state.is_debited());
-        let ownerless = namesakes.into_iter().find(|(_, it)| it.owner.and(run.id.owner).is_none());
-        Ok(ownerless.filter(|_| !is_settled).map(|(payer, other)| Stop::Namesake(payer, other)))
+        for ((payer, other), holds_nothing) in namesakes.into_iter().zip(are_settled) {
+            // A run that has only filed a program's payments has paid nobody, and those rows have been compared.
+            if !is_settled
+                && other.owner.and(run.id.owner).is_none()
+                && (!holds_nothing || Recorded::new(requests, &other).may_exist().await?)
+            {
+                return Ok(Some(Stop::Namesake(payer, other)));
+            }
+        }
+        Ok(None)
     }
 
     /// Those `places` whose like a run of the `other`'s owner has had, each with that run's name. It gives none if

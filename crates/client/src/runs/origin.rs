@@ -68,9 +68,8 @@ pub fn settled_label(run: &RunId) -> Reference {
     label(run, SETTLED)
 }
 
-/// Whether a claim says that its run has paid rows, although no hold shows that.
-pub fn tells_of_paid_rows(hold: &Transfer) -> bool {
-    is_recovered(hold) || has_ending(hold, &format!("#{SETTLED}{CLAIMING}"))
+pub fn is_settled(hold: &Transfer) -> bool {
+    has_ending(hold, &format!("#{SETTLED}{CLAIMING}"))
 }
 
 pub fn is_recovered(hold: &Transfer) -> bool {

@@ -241,8 +241,44 @@ impl Plan {
             }
         }
         surveyor.survey(recorded, plan.lines.iter_mut().filter(|it| it.is_new).collect()).await?;
+        plan.adopt_filed(surveyor, recorded).await?;
         plan.part_shared_ids();
         Ok(plan)
+    }
+
+    /// A new row is paid if the run has filed its like, and no other row stands for that payment.
+    async fn adopt_filed(
+        &mut self,
+        surveyor: Surveyor<'_>,
+        recorded: &Recorded<'_>,
+    ) -> Result<(), Error> {
+        if recorded.filed.is_empty() {
+            return Ok(());
+        }
+        // It has taken no amendment to adopt a row, so it takes none to repeat that command.
+        self.moved.retain(|&it| !recorded.filed.contains_key(&first_id(&self.lines[it].row)));
+        let known = self.lines.iter().chain(&self.dropped);
+        let known = known.flat_map(|it| [first_id(&it.row), it.row.payment.id.clone()]);
+        let mut known = HashSet::<_>::from_iter(known);
+        let filed = recorded.filed.values().map(|it| Line::new(it.clone(), true));
+        let mut filed = Vec::from_iter(filed.filter(|it| !known.contains(&first_id(&it.row))));
+        surveyor.survey(recorded, filed.iter_mut().collect()).await?;
+        // The survey may have gone on to a later attempt.
+        filed.retain(|it| it.is_paid_by_program() && known.insert(it.row.payment.id.clone()));
+
+        let due = Vec::from_iter(self.lines.iter_mut().filter(|it| it.is_new && it.is_due()));
+        let mut adopted = vec![None; due.len()];
+        for by_key in [true, false] {
+            let mark =
+                |it: &Line| (by_key.then(|| it.row.first_key.clone()), gist(&it.row.payment));
+            filed = pair(&mut adopted, filed, |it| Some(mark(it)), |place| mark(due[place]));
+        }
+        for (line, filed) in due.into_iter().zip(adopted) {
+            if let Some(filed) = filed {
+                *line = filed;
+            }
+        }
+        Ok(())
     }
 
     /// A file's own key may be that of another row's later attempt. One payment must not count for both rows.

@@ -10,12 +10,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use tollgate_ledger::{
     RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, Tier, Transfer, TransferId,
-    VERSION_19, VERSION_20, WalletId, with_encoding,
+    VERSION_19, VERSION_20, WalletId,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest, clock};
 
 use super::{
-    keys,
     plan::gist,
     requests::{Requests, invalid, refused, unless_hidden, without_effect},
     turns::Turns,
@@ -33,6 +32,9 @@ const AGE_TRIES: usize = 8;
 const PROMPT: Duration = Duration::from_secs(5);
 const PROMPT_PER_ROW: Duration = Duration::from_micros(50);
 
+/// The draft that no revision names, and that has the [filed](Recorded::filed) rows. All others are random or hashes.
+const FILED_DRAFT: u64 = 0;
+
 /// A run, as far as it has been read.
 pub struct Recorded<'a> {
     requests: Requests<'a>,
@@ -46,6 +48,9 @@ pub struct Recorded<'a> {
     /// Those of the withdrawn rows too.
     pub payers: HashSet<WalletId>,
     pub turns: Turns,
+    /// The rows that a program has paid, as calls have found which then stopped without a revision.
+    pub filed: IndexMap<TransferId, RunRow>,
+    filed_pages: u32,
     /// For how many the observer has made room.
     room: usize,
 }
@@ -63,8 +68,19 @@ pub fn first_id(row: &RunRow) -> TransferId {
 
 impl<'a> Recorded<'a> {
     pub fn new(requests: Requests<'a>, id: &'a RunId) -> Self {
-        let (rows, payers, turns) = Default::default();
-        Self { requests, id, is_for_recovery: false, revision: 0, rows, payers, turns, room: 0 }
+        let (rows, payers, turns, filed, filed_pages) = Default::default();
+        Self {
+            requests,
+            id,
+            is_for_recovery: false,
+            revision: 0,
+            rows,
+            payers,
+            turns,
+            filed,
+            filed_pages,
+            room: 0,
+        }
     }
 
     /// A server of an earlier release would hang up on a request about a run.
@@ -78,6 +94,14 @@ impl<'a> Recorded<'a> {
              finalize`, or pay this with the command of the release before"
                 .into(),
         ))
+    }
+
+    /// Whether it has a revision, or the token is not told.
+    pub async fn may_exist(&self) -> Result<bool, Error> {
+        match self.read(RunSlot::Revision(1)).await {
+            Err(it) if matches!(it.refusal(), Some(Refusal::OutOfRange(_))) => Ok(true),
+            found => Ok(found?.is_some()),
+        }
     }
 
     /// Reads the revisions that it lacks. Says whether there were any.
@@ -129,10 +153,7 @@ impl<'a> Recorded<'a> {
 
     /// A retried row replaces its earlier attempt, so the memory grows with the rows, and not with the revisions.
     async fn read_pages(&mut self, draft: u64, numbers: Range<u32>) -> Result<(), Error> {
-        let (observer, needed) =
-            (self.requests.observer, self.rows.len() + numbers.len() * RUN_PAGE_ROWS);
-        observer.make_room(needed.saturating_sub(self.room)).map_err(refused)?;
-        self.room = self.room.max(needed);
+        self.make_room(self.rows.len() + numbers.len() * RUN_PAGE_ROWS)?;
         let this = &*self;
         let read = |number| async move {
             let lost = || invalid(format!("a recovery has left out rows of run {}", this.id));
@@ -141,7 +162,15 @@ impl<'a> Recorded<'a> {
         let mut pages = self.requests.each(("reading", PAGES_AT_ONCE), numbers, read).await?;
         pages.sort_unstable_by_key(|(number, _)| *number);
         self.apply(pages.iter().flat_map(|(_, page)| page.rows()).cloned());
-        observer.check_size(self.rows.len()).map_err(refused)
+        self.requests.observer.check_size(self.rows.len()).map_err(refused)
+    }
+
+    /// For so many `rows`, beside the filed ones.
+    fn make_room(&mut self, rows: usize) -> Result<(), Error> {
+        let needed = rows + self.filed.len();
+        self.requests.observer.make_room(needed.saturating_sub(self.room)).map_err(refused)?;
+        self.room = self.room.max(needed);
+        Ok(())
     }
 
     /// Every attempt of a withdrawn row has failed for good, so one that comes back finds its next key by itself.
@@ -252,20 +281,42 @@ impl<'a> Recorded<'a> {
     /// The draft's number is random, because payees see the numbers of their rows, which are derived from it.
     pub async fn store(&self, rows: Vec<RunRow>) -> Result<Draft, Error> {
         let number = rand::random();
-        self.write_pages(number, &rows).await.map(|()| Draft { number, rows })
-    }
-
-    /// Puts rows into the index of like rows, in a draft that no revision will name. To repeat that adds nothing.
-    pub async fn file(&self, rows: &[RunRow]) -> Result<(), Error> {
-        let hash = with_encoding(&rows, blake3::hash);
-        self.write_pages(u64::from_le_bytes(keys::start_of(hash.into())), rows).await
-    }
-
-    async fn write_pages(&self, draft: u64, rows: &[RunRow]) -> Result<(), Error> {
-        let write = |(number, rows): (usize, Vec<RunRow>)| {
-            self.ask(RunAction::Write(RunRecord::Page { draft, number: number as u32, rows }))
+        let write = |(page, rows): (usize, Vec<RunRow>)| {
+            self.ask(RunAction::Write(RunRecord::Page { draft: number, number: page as u32, rows }))
         };
-        self.requests.each(("recording", PAGES_AT_ONCE), pages(rows), write).await.map(drop)
+        self.requests.each(("recording", PAGES_AT_ONCE), pages(&rows), write).await?;
+        Ok(Draft { number, rows })
+    }
+
+    /// Reads the [filed](Self::filed) rows that it lacks.
+    pub async fn read_filed(&mut self) -> Result<(), Error> {
+        let slot = |number| RunSlot::Page { draft: FILED_DRAFT, number };
+        while let Some(page) = self.read(slot(self.filed_pages)).await? {
+            self.filed.extend(page.rows().iter().map(|it| (first_id(it), it.clone())));
+            self.filed_pages += 1;
+            self.make_room(self.rows.len())?;
+        }
+        Ok(())
+    }
+
+    /// Adds to the [filed](Self::filed) rows, and so to the index of like rows. A reader stops at the first page that is
+    /// missing, so they are written in turn.
+    pub async fn file(&mut self, mut rows: Vec<RunRow>) -> Result<(), Error> {
+        loop {
+            self.read_filed().await?;
+            let lacked = rows.iter().position(|it| self.filed.get(&first_id(it)) != Some(it));
+            rows.drain(..lacked.unwrap_or(rows.len()));
+            if rows.is_empty() {
+                return Ok(());
+            }
+            let page = rows.iter().filter(|&it| self.filed.get(&first_id(it)) != Some(it));
+            let (rows, number) = (page.take(RUN_PAGE_ROWS).cloned().collect(), self.filed_pages);
+            let page = RunRecord::Page { draft: FILED_DRAFT, number, rows };
+            match self.ask(RunAction::Write(page)).await {
+                Err(error) if error.refusal() != Some(&Refusal::Conflict) => return Err(error),
+                _ => {}
+            }
+        }
     }
 
     /// Makes a draft the next revision. Gives false if another has come first.

@@ -300,6 +300,44 @@ async fn a_run_that_lacked_funds_is_a_namesake_for_the_rows_that_a_program_has_p
     assert_eq!(finals(&bureau.0, 2).await, [30, 5_000]);
 }
 
+/// Bug 708.
+#[tokio::test]
+async fn nor_does_that_run_pay_such_a_row_from_another_payer_or_under_another_key() {
+    let bureau = Bureau::new().await;
+    bureau.0.run("wallet open 91").await.says(0, "");
+    bureau.0.run("issue --to 91 --amount 10000 --key funds").await.says(0, "");
+    let files = [
+        "to,amount,key\n900001,30,a0\n900001,30,b0\n900002,5000,c0\n",
+        "to,amount\n900001,30\n900001,30\n900002,2000\n",
+    ];
+    for (number, text) in files.into_iter().enumerate() {
+        let line = format!("transfer --from 90 --to 900001 --amount 30 --key a{number}");
+        bureau.0.run(&line).await.says(0, "");
+        let pay = async |text: &str, payer| {
+            let flags = format!("--from {payer} --key m{number} --owner 1 --again");
+            bureau.0.run(&File::new().pay(text, &flags)).await
+        };
+        let unfunded = format!("to,amount,key\n900001,30,a{number}\n900002,5000,c0\n");
+        pay(&unfunded, 90).await.says(3, "insufficient_funds");
+        pay(text, 91).await.says(0, "paid now: 2 rows");
+        pay(text, 91).await.says(0, "paid earlier: 3 rows");
+    }
+    assert_eq!(finals(&bureau.0, 2).await, [120, 7_000]);
+}
+
+/// Bug 709.
+#[tokio::test]
+async fn a_try_that_forgot_its_owner_and_paid_nobody_does_not_stop_the_right_one() {
+    let bureau = Bureau::new().await;
+    bureau.0.run("transfer --from 90 --to 900001 --amount 30 --key z1").await.says(0, "");
+    let text = "to,amount,key\n900001,30,z1\n900002,5000,z2\n";
+    bureau.pay(text, "").await.says(3, "insufficient_funds");
+    bureau.0.run("issue --to 90 --amount 5000 --key more").await.says(0, "");
+    bureau.pay("to,amount\n900001,30\n", "--owner 1").await.says(3, "row 1  repeat");
+    bureau.pay(text, "--owner 1").await.says(0, "paid now: 1 row");
+    assert_eq!(finals(&bureau.0, 2).await, [30, 5_000]);
+}
+
 #[tokio::test]
 async fn of_two_namesakes_that_begin_together_at_most_one_pays_a_row() {
     let (bureau, file) = (Bureau::new().await, File::new());

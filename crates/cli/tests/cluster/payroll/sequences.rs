@@ -22,7 +22,7 @@ use tollgate_client::{
     Client, new_key,
     runs::{Amend, Payment, Report, RowState, Run},
 };
-use tollgate_ledger::{Amount, Key, RunId, Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Key, Kind, RunId, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{BoundsChange, Refusal, Token};
 use uuid::Builder;
 
@@ -240,6 +240,37 @@ impl Bureau {
             let amend = (attempt > 0).then_some(Amend::Latest);
             let run = Run { amend, ..Run::new(id.clone(), vec![row.clone()]) };
             self.give(dev, (&clerk, true), vec![run]).await;
+        }
+    }
+
+    /// A program pays a row, whose run then lacks funds. The next commands change its payer, its key or both.
+    async fn finish_after_a_program(&mut self, dev: &Dev) {
+        let number = self.runs.len() as u64;
+        let name: Key =
+            format!("p{number:02}{}", &self.runs[0].name.to_string()[3..]).parse().unwrap();
+        let id = RunId { owner: Some(self.owners[0]), name: name.clone() };
+        let (from, to, amount) = (self.payer(), self.payees[1], Amount(RETRIED + number));
+        let payment = Transfer::new(
+            TransferId { wallet: from, key: name.clone() },
+            Kind::Payment(to),
+            amount,
+        );
+        dev.run(&format!(
+            "transfer --from {from} --to {to} --amount {amount} --key {name} --tier safe"
+        ))
+        .await
+        .says(0, "");
+        self.paid.insert(payment.id.clone(), Paid { run: id.clone(), row: payment });
+        self.runs.push(id.clone());
+        let mut row = Payment { from, to, amount, reference: None, key: Some(name) };
+        let large = Payment { amount: Amount(FUNDS + 1), key: "large".parse().ok(), ..row.clone() };
+        self.give(dev, (&dev.client, false), vec![Run::new(id.clone(), vec![row.clone(), large])])
+            .await;
+        for _ in 0..2 {
+            row.from = self.payer();
+            row.key.take_if(|_| self.random.random_bool(0.5));
+            self.give(dev, (&dev.client, false), vec![Run::new(id.clone(), vec![row.clone()])])
+                .await;
         }
     }
 
@@ -513,6 +544,19 @@ async fn nor_is_one_paid_twice_while_a_retention_forgets_runs() {
     };
     let paid = join_all((0..BUREAUS).map(|it| work(first_seed() + it))).await;
     assert!(paid.iter().sum::<u64>() > BUREAUS, "most commands were refused: {paid:?}");
+}
+
+#[tokio::test]
+async fn nor_is_one_that_a_program_has_paid() {
+    let dev = Dev::start_with(SHARDS, 1, |it| it.secure = true).await;
+    let work = async |seed| {
+        let mut bureau = Bureau::new(&dev, seed).await;
+        for _ in 0..RUNS {
+            bureau.step(&dev).await;
+            bureau.finish_after_a_program(&dev).await;
+        }
+    };
+    join_all((0..BUREAUS).map(|it| work(first_seed() + it))).await;
 }
 
 #[tokio::test]
