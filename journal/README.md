@@ -864,3 +864,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [700](bugs/bug-700-needed-replica-doubted-itself.md) | A sound replica doubted itself while its shard needed it |
 | [701](bugs/bug-701-later-disk-was-called-diverged.md) | A disk from after a doubling was called diverged |
 | [702](bugs/bug-702-steps-with-a-process-per-replica.md) | The steps back from a doubling failed with a process for each replica |
+| [707](bugs/bug-707-ordinary-run-undid-the-last-runs-care.md) | An ordinary `recover` applied what the last run would leave out |
+| [708](bugs/bug-708-same-run-paid-a-programs-row.md) | A run that had lacked funds paid a program's row again |
+| [709](bugs/bug-709-unfunded-try-without-owner.md) | A try without its owner, which paid nobody, stopped the right one |
+| [710](bugs/bug-710-currency-and-a-date.md) | `1,200 USD Jan 2027` was paid as 1 |
