@@ -106,7 +106,12 @@ impl Backup {
         shards: BTreeSet<ShardId>,
         dir: &Path,
     ) -> Result<Self> {
-        let moment = source.moment(Some(earlier.at_ms))?;
+        let moment = match source.moment(Some(earlier.at_ms)) {
+            Ok(moment) if id(&moment) == earlier.id => moment,
+            // No one time names a moment at which each shard goes by its own clock.
+            _ if !earlier.is_chosen => source.moment(None)?,
+            other => other?,
+        };
         ensure!(
             id(&moment) == earlier.id && shards.last() < Some(&moment.shard_count()),
             "the store has changed since `tollgate init --restore`; stop the old cluster, and begin again"

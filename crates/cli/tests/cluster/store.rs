@@ -606,6 +606,42 @@ async fn the_last_debit_of_a_cluster_that_has_stood_still_is_not_left_out_as_rec
     assert_eq!(dev.finals([from, to]).await, [92, 7]);
 }
 
+/// A shard dies whole, with a payment of 7 that its store lacks. Then one of its followers is started again.
+async fn restart_a_survivor(change: impl FnOnce(&mut Config)) -> (Store, Dev) {
+    let (store, dev) = (Store::new(), Dev::start_with(1, 3, change).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    let leader = dev.leader(0).await.unwrap();
+    let survivor = dev.cluster().nodes().find(|&it| it != leader).unwrap();
+    let mend = block(&store.path("store"));
+    dev.pay(from, to, 7, Tier::Safe).await;
+    // A replica's log tells of a commit only along with later entries. These also make a small snapshot due.
+    for _ in 0..30 {
+        dev.wallet(0, 1).await;
+        dev.caught_up(survivor).await;
+    }
+    join_all(dev.cluster().nodes().map(|it| dev.kill(it))).await;
+    mend();
+    dev.resume(survivor).await;
+    (store, dev)
+}
+
+/// Bug 721. With no peer to hear from, it never ends its rejoining.
+#[tokio::test]
+async fn a_survivor_that_has_restarted_ships_what_its_leader_has_not() {
+    let (store, _dev) = restart_a_survivor(|_| {}).await;
+    until(async || stored_final(&store).await, |it| it == "7").await;
+}
+
+/// Open bug 722. It replays nothing from before that snapshot, so what it has does not continue the store's log.
+#[tokio::test]
+#[should_panic(expected = "the store lacks it")]
+async fn a_survivor_that_has_restarted_ships_the_commits_before_its_snapshot() {
+    let (store, _dev) = restart_a_survivor(|it| it.settings.snapshot_bytes = 1_024).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(stored_final(&store).await, "7", "the store lacks it");
+}
+
 /// A known issue with no fix (bug 501). Only the two that die have the payment, and they have not shipped it yet.
 #[tokio::test]
 #[should_panic(expected = "the store lacks it")]
@@ -867,6 +903,44 @@ async fn a_payroll_is_paid_once_although_the_clock_of_its_runs_shard_was_ahead()
     restored.run(&format!("{pay}uary --from {first}")).await;
     assert_eq!(restored.finals([first, payee]).await, [90, 10], "it was paid twice");
     restored.run(&format!("{pay} --from {first}")).await.says(0, "paid earlier: 1 row");
+}
+
+/// Bug 720. One shard's first books are dated after the end of the other's log.
+#[tokio::test]
+async fn a_new_store_that_is_current_can_be_restored_although_the_shards_clocks_differ() {
+    let (store, clock) = (Store::new(), ShiftedClock::new("CLOCK_REALTIME"));
+    let dev = Dev::start_with(2, 1, |config| config.binary = clock.binary()).await;
+    clock.shift(dev.pid_of(Node { shard: 0, seat: 0 }).unwrap(), 60_000_000_000);
+    sleep(Duration::from_secs(1)).await;
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    store.attach(&dev).await;
+    store.fetch("").await.says(0, "");
+    dev.pay(from, to, 7, Tier::Safe).await;
+    store.catches_up_with(&dev).await;
+    dev.stop().await;
+
+    let init = format!("init a=127.0.0.1 --insecure --replicas 1 --restore {}", store.words());
+    store.run(&init).await.says(0, "");
+    store.run(&format!("restore {} --machine a --dir a", store.words())).await.says(0, "");
+    assert_eq!(store.restore(2, "").await.finals([from, to]).await, [93, 7]);
+}
+
+/// Bug 720. At any time that both have shipped, only one of the shards has begun to double.
+#[tokio::test]
+async fn a_store_can_be_restored_just_after_a_doubling_although_the_shards_clocks_differ() {
+    let (store, clock) = (Store::new(), ShiftedClock::new("CLOCK_REALTIME"));
+    let change = |it: &mut Config| (it.binary, it.machines) = (clock.binary(), Some(2));
+    let dev = Dev::start_with(2, 1, change).await;
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    store.attach(&dev).await;
+    clock.shift(dev.pid_of(Node { shard: 0, seat: 0 }).unwrap(), 60_000_000_000);
+    sleep(Duration::from_secs(1)).await;
+    dev.run("reshard --shards 4").await.says(0, "4 shards");
+    dev.pay(from, to, 7, Tier::Safe).await;
+    until(async || dev.run("store status").await.code, |it| *it == Some(0)).await;
+    dev.stop().await;
+
+    assert_eq!(store.restore(4, "").await.finals([from, to]).await, [93, 7]);
 }
 
 /// The store has the debit, and neither the closing that came before it nor the return.

@@ -17,13 +17,13 @@ use tollgate_ledger::{Op, ShardId};
 pub use self::replay::Replayed;
 use self::{
     place::Place,
-    shard::{End, Shard},
+    shard::{End, Shard, TooEarly},
 };
 use crate::{
     Key, Lane, Url, block_on,
     bucket::Bucket,
     layout::{self, Bare, Held},
-    object::Object,
+    object::{Object, Unsound},
 };
 
 /// A recovery goes on past the end of a shard's log if that is this much before the newest.
@@ -73,6 +73,18 @@ impl Moment {
             it.name.writer.salvage.is_some() && newest_ms - it.header.last_ms <= STALE_MS
         };
         Self { at_ms, whole_ms, newest_ms, has_stood_still: ends.iter().any(is_last_word), places }
+    }
+
+    fn of_cut(at_ms: u64, ends: &[End], mut places: Vec<Place>) -> Self {
+        let whole_ms = places.iter().map(|it| it.whole_ms.min(it.stored_ms)).fold(at_ms, u64::min);
+        // Before a doubling, the upper halves have only what the lower ones have.
+        places.truncate(places.iter().map(Place::shard_count).max().unwrap_or(0));
+        Self::new(at_ms, whole_ms, ends, places)
+    }
+
+    /// Whether some shards have been halved, and others have not.
+    fn is_amid_doubling(&self) -> bool {
+        self.places.iter().any(|it| it.shard_count() < self.places.len())
     }
 
     /// How many shards there were then.
@@ -138,24 +150,43 @@ impl Source {
     ///
     /// One time for all keeps the order of things that no receipt connects, such as a wallet's opening and the
     /// first payment to it, or a payroll's run and its rows.
+    ///
+    /// But if the shards' clocks differ, no one time may fit them all: one's first books or its doubling may be dated
+    /// after the end of another's log. Unless a time is wanted, each then goes by its own end, and by receipts.
     pub fn moment(&self, at_ms: Option<u64>) -> Result<Moment> {
         block_on(async {
             let until_ms = at_ms.unwrap_or(u64::MAX);
             let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
-            let mut at_ms = at_ms.or(ends.iter().map(settled_ms).min()).unwrap_or(0);
-            loop {
-                let mut places = self.cut(&ends, at_ms).await?;
-                match places.iter().map(|it| it.stored_ms).min() {
-                    Some(stored_ms) if stored_ms < at_ms => at_ms = stored_ms,
-                    _ => {
-                        let whole_ms = places.iter().map(|it| it.whole_ms).fold(at_ms, u64::min);
-                        // Before a doubling, the upper halves have only what the lower ones have.
-                        places.truncate(places.iter().map(Place::shard_count).max().unwrap_or(0));
-                        return Ok(Moment::new(at_ms, whole_ms, &ends, places));
-                    }
-                }
+            let last_ms = ends.iter().map(settled_ms).min().unwrap_or(0);
+            let common = self.at_one_time(&ends, at_ms.unwrap_or(last_ms)).await;
+            let is_unfit = match &common {
+                Ok(moment) => moment.is_amid_doubling(),
+                Err(error) => error.is::<TooEarly>() || error.is::<Unsound>(),
+            };
+            if at_ms.is_some() || !is_unfit {
+                return common;
+            }
+            match self.at_own_times(&ends).await {
+                Ok(own) if common.is_err() || !own.is_amid_doubling() => Ok(own),
+                Err(error) if !error.is::<TooEarly>() && !error.is::<Unsound>() => Err(error),
+                _ => common,
             }
         })
+    }
+
+    async fn at_one_time(&self, ends: &[End], mut at_ms: u64) -> Result<Moment> {
+        loop {
+            let places = self.cut(ends, |_| at_ms).await?;
+            match places.iter().map(|it| it.stored_ms).min() {
+                Some(stored_ms) if stored_ms < at_ms => at_ms = stored_ms,
+                _ => return Ok(Moment::of_cut(at_ms, ends, places)),
+            }
+        }
+    }
+
+    async fn at_own_times(&self, ends: &[End]) -> Result<Moment> {
+        let at_ms = ends.iter().map(settled_ms).max().unwrap_or(0);
+        Ok(Moment::of_cut(at_ms, ends, self.cut(ends, settled_ms).await?))
     }
 
     /// Each shard's last place by this time that can be replayed, whatever the others have. Its `whole_ms` is the time
@@ -204,8 +235,9 @@ impl Source {
         Ok(block_on(self.each(|it, shard| of_shard(shard, ends[it])))?.concat())
     }
 
-    async fn cut(&self, ends: &[End], at_ms: u64) -> Result<Vec<Place>> {
-        let mut places = self.each(|it, shard| Place::at(shard, &ends[it], at_ms)).await?;
+    async fn cut(&self, ends: &[End], at_ms: impl Fn(&End) -> u64) -> Result<Vec<Place>> {
+        let mut places =
+            self.each(|it, shard| Place::at(shard, &ends[it], at_ms(&ends[it]))).await?;
         loop {
             let limits = Vec::from_iter(places.iter().map(Place::commit));
             let pulls =

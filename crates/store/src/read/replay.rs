@@ -40,8 +40,8 @@ impl Replayed {
                 (Op::Reshard(ReshardStep::Halve { shard, shards }), self.books.clock_ms());
             ensure!(
                 self.books.apply(&op, at_ms, &mut self.archive).is_ok(),
-                "the shards' clocks disagree on whether they had been doubled by then; choose another \
-                 moment with --at"
+                "the shards' clocks disagree on whether they had been doubled by then; choose an earlier \
+                 moment with --at, which gives up all later payments"
             );
         }
         Ok(())

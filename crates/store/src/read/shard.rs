@@ -1,5 +1,7 @@
 //! Finding one's way in a shard's log: its end, and the object that has a given time.
 
+use std::fmt;
+
 use anyhow::{Context, Result, bail};
 
 use crate::{
@@ -162,7 +164,17 @@ impl Shard {
         Ok(high <= name.number + UNSOUND_MAX)
     }
 
-    pub fn too_early(&self) -> String {
-        format!("the store has no whole copy of {} from that time or before", self.name())
+    pub fn too_early(&self) -> TooEarly {
+        TooEarly(self.name())
+    }
+}
+
+/// The first books of the shard with this name are later than the place that is sought.
+#[derive(Debug)]
+pub struct TooEarly(String);
+
+impl fmt::Display for TooEarly {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the store has no whole copy of {} from that time or before", self.0)
     }
 }

@@ -179,7 +179,7 @@ impl Shipments {
 
     /// No leader may come that would ship the last one's last second, as in a disaster that takes its time.
     fn salvage(&mut self, now: Instant, replica: &mut Replica<DiskArchive>) {
-        if replica.leaderless_for(now) >= SALVAGE_AFTER
+        if replica.stranded_for(now) >= SALVAGE_AFTER
             && self.seen_to.insert(replica.node(), replica.applied()) != Some(replica.applied())
             && let Some(target) = replica.store()
         {
