@@ -868,3 +868,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [708](bugs/bug-708-same-run-paid-a-programs-row.md) | A run that had lacked funds paid a program's row again |
 | [709](bugs/bug-709-unfunded-try-without-owner.md) | A try without its owner, which paid nobody, stopped the right one |
 | [710](bugs/bug-710-currency-and-a-date.md) | `1,200 USD Jan 2027` was paid as 1 |
+| [720](bugs/bug-720-skew-made-a-current-store-unrestorable.md) | With clocks that differed, a `current` store could not be restored |
+| [721](bugs/bug-721-a-restarted-survivor-shipped-nothing.md) | A survivor that had restarted shipped nothing, and named nothing |
+| [722](bugs/bug-722-a-snapshot-hides-a-survivors-last-commits.md) | A snapshot hides a restarted survivor's last commits from the store (open) |

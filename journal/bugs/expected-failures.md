@@ -26,6 +26,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Two shards have stopped exchanging money](../../docs/known-issues.md#two-shards-have-stopped-exchanging-money) | no fix | `a_channel_that_has_halted_can_be_repaired` |
 | [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals`, `nor_do_the_stale_marks_of_a_majority` |
 | [A shard had lost its majority before a disaster](../../docs/known-issues.md#a-shard-had-lost-its-majority-before-a-disaster) | no fix, [bug 501](bug-501-last-commits-without-a-majority.md) | `a_commit_that_only_the_dead_have_reaches_the_store` |
+| [A shard had lost its majority before a disaster](../../docs/known-issues.md#a-shard-had-lost-its-majority-before-a-disaster) | open, [bug 722](bug-722-a-snapshot-hides-a-survivors-last-commits.md) | `a_survivor_that_has_restarted_ships_the_commits_before_its_snapshot` |
 | [A restored cluster pays a key again](../../docs/known-issues.md#a-restored-cluster-pays-a-key-again) | no fix, [bug 164](bug-164-joined-backup-was-restored.md) | `even_if_they_differ_only_in_their_keys` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `so_does_one_from_before_version_18` |
