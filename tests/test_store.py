@@ -133,9 +133,7 @@ def test_a_store_that_hangs_or_refuses_loses_nothing_and_a_cluster_is_restored_f
 ):
     key = "--store-key=store.key"
     with Fleet(BINARY, tmp_path) as fleet:
-        # By default, a server that gets no core for a second makes others answer `funds_pending`.
-        settings = ["--set=snapshot_bytes=20000", "--set=funds_wait_ms=2000"]
-        fleet.init("--shards=3", *settings, f"--store={s3.url}", key)
+        fleet.init("--shards=3", "--set=snapshot_bytes=20000", f"--store={s3.url}", key)
         with monkeypatch.context() as mistaken:
             mistaken.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
             fleet.up("--found")

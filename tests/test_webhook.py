@@ -372,8 +372,7 @@ def test_a_token_that_is_tied_to_its_wallet_goes_on_after_a_restore(
     before = len(receiver.accepted)
     with restored(tmp_path / "restored") as fleet:
         deliver(fleet, 10)
-    # The webhook may have been stopped before it heard that 9 was accepted.
-    assert receiver.amounts()[before:] in ([10], [9, 10])
+    assert receiver.amounts()[before:] == [10]
     assert credited(receiver) == 8 + 9 + 10
 
 
