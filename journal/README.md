@@ -829,7 +829,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [647](bugs/bug-647-payments-without-debits-unlisted.md) | A payment that was made from its credit alone was in no list |
 | [648](bugs/bug-648-no-effect-with-a-hold.md) | A payroll that had left a hold claimed to have had no effect |
 | [649](bugs/bug-649-currency-of-two-words.md) | `1,200 US dollars` was paid as 1 |
-| [650](bugs/bug-650-store-test-on-a-crowded-machine.md) | A test of the store failed on a crowded machine |
+| [650](bugs/bug-650-store-test-on-a-crowded-machine.md) | A test of the store failed on a crowded machine (open) |
 | [655](bugs/bug-655-dropped-copy-stayed-behind-its-link.md) | A dropped copy stayed behind its symbolic link |
 | [656](bugs/bug-656-recycled-segment-looked-backdated.md) | A recycled segment could look backdated after a power cut |
 | [660](bugs/bug-660-no-route-within-a-shard.md) | Two replicas with no route within their shard stopped every shard after a power cut (fixed in part) |
@@ -842,7 +842,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [674](bugs/bug-674-later-request-of-a-batch-passed-a-row.md) | A client's later request spent what an undecided row needed |
 | [675](bugs/bug-675-hung-up-batch-kept-its-places.md) | A batch whose caller had hung up held up its wallets |
 | [676](bugs/bug-676-trial-took-another-batchs-money.md) | A row was paid with the money of a later batch's row (partly open) |
-| [677](bugs/bug-677-stale-withdrawal.md) | A withdrawal ended the places of its batch's resend |
+| [677](bugs/bug-677-stale-withdrawal.md) | A withdrawal ended the places of its batch's resend (partly open) |
 | [678](bugs/bug-678-typescript-batch-ended-at-a-403.md) | TypeScript's batch ended at a request whose rows were all forbidden |
 | [679](bugs/bug-679-stop-abandoned-a-message.md) | A webhook that was stopped forgot a message that had arrived |
 | [680](bugs/bug-680-clients-dropped-fields.md) | The clients dropped fields of events and answers |

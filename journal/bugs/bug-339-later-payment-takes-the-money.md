@@ -14,7 +14,7 @@ A refused payment keeps its place for `funds_wait_ms`. If a shard is away, or no
 
 **A second tester** (a model) then found two more cases. A payment was rejected ahead of a waiting final capture that would have freed its money, which the fix had made possible. And a void still passed waiting captures.
 Both now wait, as `a_payment_waits_for_what_an_earlier_final_capture_releases` and `a_void_waits_for_earlier_captures` show. A void had no place in the line, so captures that never stopped waiting could put it off until it got a 503.
-A void that is put off now keeps new captures of its hold out for a second, which its resends renew. Those get `funds_reserved`, as `but_not_for_later_ones` shows. They first got `funds_pending`, after which a batch's row is given a place, and so put the void off again. That was found by an independent tester of these fixes (a model).
+A void that is put off now keeps new captures of its hold out for a second, which its resends renew. Those get `funds_reserved`, as `but_not_for_later_ones` shows. They first got `funds_pending`, after which a batch's row is given a place, and so put the void off again. That was found by an independent tester of these fixes (a model). A second tester found that captures in groups still passed it. `a_void_keeps_out_later_captures_in_groups_and_on_trial` shows both.
 
 It also found that funded rows which had no room to wait got `overloaded`, and a later row took their money. To keep a place for each would take the very room that is missing.
 So once that happens, the same token's later debits of that wallet get `overloaded` too, until its line has emptied. The test is `no_payment_passes_those_of_its_wallet_that_found_no_room_to_wait`.

@@ -30,3 +30,5 @@ The asker's leader judges for each waiter, by the rule that hides a capped walle
 - A short payment that names one on its own shard is rejected only after that has committed.
 
 **What remains.** Version 19 leaks as before. The work on the ID's shard differs by that read, which a token with a very exact clock might measure.
+
+**Found afterwards**, by an independent tester of this fix (a model). A member that was cancelled ahead of its group does not name that group. If it was not itself to pay the tied token's wallet, it looks unused, although its group was. This has no test.

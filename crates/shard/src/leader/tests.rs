@@ -161,9 +161,60 @@ fn pay_through_a_pause(first: impl Fn(Transfer) -> Request) {
     assert!(proposed.contains("2:1") && !proposed.contains("Reject"), "{proposed}");
 }
 
+/// Bug 339. A pause gives the first capture its place.
+#[test]
+fn a_void_keeps_out_later_captures_in_groups_and_on_trial() {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let new = |id: &str, kind, amount| Transfer::new(id.parse().unwrap(), kind, Amount(amount));
+    let post = |it| Op::Post(it, tollgate_ledger::Acceptance::Durable);
+    let (payer, payee) = ("2".parse().unwrap(), "4".parse().unwrap());
+    let hold = new("2:hold", Kind::Hold { expires_in_ms: 60_000 }, 9);
+    let funds = post(new("2:funds", Kind::Issue, 20));
+    for op in [Op::Begin(1, [0; 32], 0), Op::Open(vec![payer, payee]), funds, post(hold.clone())] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let mut sinks = Sinks::default();
+    let cx = &mut sinks.at(Instant::now(), &books, &archive);
+    let leader = &mut Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    let capture = |id| {
+        let capture = tollgate_ledger::Capture { hold: hold.id.key.clone(), keep: true };
+        new(id, Kind::Payment(payee), 1).with_capture(Some(capture))
+    };
+    leader.pause(cx.now, cx.books, 1, Box::default());
+    submit(leader, cx, caller(0), capture("2:first"), Tier::Safe, false, Vec::new()).unwrap_err();
+    leader.end_pause(cx.now, cx.books, ReshardStep::Resume(1));
+    assert!(leader.transfers.puts_off_void(cx.now, &hold.id));
+
+    let member = |transfer| tollgate_wire::Member {
+        transfer,
+        tier: Tier::Safe,
+        handling: false.into(),
+        after: Vec::new(),
+    };
+    let members = [capture("2:member"), new("2:fee", Kind::Payment(payee), 1)].map(member);
+    leader.serve(cx, caller(1), Request::Group(members.into())).unwrap();
+    let row = capture("2:row");
+    for trial in [tollgate_wire::Trial::Opening, tollgate_wire::Trial::First] {
+        submit(leader, cx, caller(2), row.clone(), Tier::Safe, false, trial.to_after(&row.id)).ok();
+    }
+    assert_eq!(leader.commons.proposer.queued(), []);
+    assert!(!leader.transfers.is_any_waiting() && !leader.transfers.has_place(&row));
+}
+
 /// Bug 677.
 #[test]
 fn a_withdrawal_does_not_end_the_place_of_another_gateways_resend() {
+    withdraw_beside_a_resend([1, 2]);
+}
+
+/// What is left of that bug. Nothing tells two sendings on one connection apart.
+#[test]
+#[should_panic(expected = "the resend has lost its place")]
+fn nor_that_of_the_same_gateways() {
+    withdraw_beside_a_resend([1, 1]);
+}
+
+fn withdraw_beside_a_resend(sessions: [Session; 2]) {
     use tollgate_wire::Trial;
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         let payment = |key: &str| {
@@ -177,11 +228,12 @@ fn a_withdrawal_does_not_end_the_place_of_another_gateways_resend() {
             review_waiting(leader, cx);
             leader.transfers.has_place(&row)
         };
-        for session in [1, 2] {
+        for session in sessions {
             send(session, Trial::Opening);
             assert!(send(session, Trial::First));
         }
-        assert_eq!([1, 2].map(|session| send(session, Trial::Withdrawal)), [true, false]);
+        assert!(send(sessions[0], Trial::Withdrawal), "the resend has lost its place");
+        assert!(!send(sessions[1], Trial::Withdrawal));
     });
 }
 

@@ -194,6 +194,9 @@ impl Transfers {
             None if group.members.iter().any(|it| self.admission.follows_overflow(it)) => {
                 Ok(Decision::Refused(Refusal::Overloaded))
             }
+            None if group.transfers().any(|it| self.admission.follows_void(cx.now, it)) => {
+                Ok(Decision::Refused(Refusal::FundsReserved))
+            }
             None => self.decide_group(cx, commons, &group),
         };
         let (awaited, delay) = match tried {
