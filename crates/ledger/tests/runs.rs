@@ -271,6 +271,15 @@ fn a_row_is_found_under_any_of_a_tokens_many_wallets() {
     }
 }
 
+/// Bug 621, as it was found. One run has had the row from a hidden payer, and from one beyond the token's first 64.
+#[test]
+fn so_is_one_that_a_single_run_has_had_from_both() {
+    let mut shard = Shard::at(VERSION_20);
+    shard.write_from(&run(None, "jan"), &[1_000, 100]);
+    let found = shard.repeats_from(&run(None, "feb"), 1, (1, 100));
+    assert!(found.is_some(), "the hidden row stands in the way");
+}
+
 /// The part of bug 527 that has no fix, since a replica of version 19 would drop a lasting ID.
 #[test]
 #[should_panic(expected = "the row is forgotten before its run")]

@@ -333,25 +333,34 @@ fn the_last_run_leaves_no_hold_for_its_repeat() {
 /// Bug 641.
 #[test]
 fn nor_does_it_leave_out_a_refund_that_only_its_payee_has_recorded() {
+    let mut recovered = 0;
     for seed in 0..500 {
         let history = History::new(&mut StdRng::seed_from_u64(seed), false);
         let (given, mut restored) = (Given::store(&history), Restored::new(&history.backup, seed));
-        given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
-        for (part, step, _) in given.steps().filter(|it| it.0.refund_of().is_some()) {
+        let report = given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+        for (part, step, at_ms) in given.steps().filter(|it| it.0.refund_of().is_some()) {
             let is_only_credited = *step == Step::Credited
                 && part.membership().is_none()
                 && given.steps().filter(|it| it.0.id == part.id).count() == 1;
-            let payment = status(&restored.shards, part.refund_of().unwrap());
-            if is_only_credited
-                && payment.is_some()
-                && status(&restored.shards, &part.part_id()).is_none()
-            {
-                let id = part.id.wallet;
-                let free = home(&restored.shards, id).books.unheld(id);
-                assert!(free < part.amount, "seed {seed}: {part:?} has its money");
+            if !is_only_credited {
+                continue;
+            } else if status(&restored.shards, &part.part_id()).is_some() {
+                recovered += 1;
+                continue;
             }
+            // A recent refund goes with its payment, if the input lacks that or the report names it.
+            let payment = part.refund_of().unwrap();
+            let name = payment.transfer.to_string();
+            let is_named = |it: &str| it.split('~').next() == Some(&name);
+            let lacks_payment = at_ms > given.recent_after_ms
+                && status(&restored.shards, payment).is_none()
+                && (given.steps().all(|it| it.0.id != payment.transfer)
+                    || report.left_out.iter().any(|it| is_named(&it.name)));
+            let free = home(&restored.shards, part.id.wallet).books.unheld(part.id.wallet);
+            assert!(lacks_payment || free < part.amount, "seed {seed}: {part:?} has its money");
         }
     }
+    assert!(recovered >= 20, "only {recovered} such refunds were recovered");
 }
 
 #[test]
