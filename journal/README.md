@@ -99,6 +99,7 @@ in the repository.
 | [shorter-waits](shorter-waits.md) | Shorter gaps between rounds, rarer roll calls and a brief spin; the profile of a burst and of 256 shards |
 | [real-machines](real-machines.md) | What separate machines show of regions, lost packets, the two targets and a power cut |
 | [ten-servers](ten-servers.md) | Doublings, repairs and a restore with 280 million wallets |
+| [bugs-at-the-limits](bugs-at-the-limits.md) | What the checks around the fixes at the limits showed, and their leads |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: each phase and each leg of a request beside its limit, and the rate at which it breaks |
 | [queueing](queueing.md) | Why clients and servers space their writes by the delay in the queues, why eight cores get one loop, and what did not help a payroll |
 | [fewer-packets](fewer-packets.md) | A small machine has fewer loops, distant writes are spaced, and acknowledgments wait for a write |
