@@ -872,3 +872,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [720](bugs/bug-720-skew-made-a-current-store-unrestorable.md) | With clocks that differed, a `current` store could not be restored |
 | [721](bugs/bug-721-a-restarted-survivor-shipped-nothing.md) | A survivor that had restarted shipped nothing, and named nothing |
 | [722](bugs/bug-722-a-snapshot-hides-a-survivors-last-commits.md) | A snapshot hides a restarted survivor's last commits from the store (open) |
+| [724](bugs/bug-724-corrected-row-was-paid-again.md) | A program's row was paid again once its payer and its amount were corrected |
+| [725](bugs/bug-725-fast-clock-orphans-a-refund.md) | With a fast clock, a recovery applies a refund without its payment (open) |

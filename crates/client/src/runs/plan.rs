@@ -273,9 +273,14 @@ impl Plan {
                 |it: &Line| (by_key.then(|| it.row.first_key.clone()), gist(&it.row.payment));
             filed = pair(&mut adopted, filed, |it| Some(mark(it)), |place| mark(due[place]));
         }
+        // A row with a paid one's key and payee is that row corrected, whoever is to pay it now.
+        let mark = |it: &Line| (it.row.first_key.clone(), it.row.payment.kind);
+        let unadopted = HashMap::<_, _>::from_iter(filed.iter().map(|it| (mark(it), it)));
         for (line, filed) in due.into_iter().zip(adopted) {
             if let Some(filed) = filed {
                 *line = filed;
+            } else if let Some(paid) = unadopted.get(&mark(line)) {
+                line.state = RowState::KeyUsed(paid.row.payment.clone().into());
             }
         }
         Ok(())

@@ -56,6 +56,38 @@ fn a_recent_forced_payment_makes_only_a_debt_that_its_lane_proves() {
     }
 }
 
+/// Bug 725. Wallet 2's shard has a fast clock, so its payment is recent, and the later one that spends it is not.
+#[test]
+#[should_panic(expected = "a wallet that never owed is in debt")]
+fn nor_does_one_that_only_a_fast_clock_makes_older_than_its_funding() {
+    let pay = |id: &str, to: &str| {
+        Transfer::new(id.parse().unwrap(), Kind::Payment(to.parse().unwrap()), Amount(1_000_000))
+    };
+    let (funding, forced) = (pay("2:funding", "1"), pay("1:forced", "3").with_force(true));
+    let mut histories = (0..).map(|it| History::new(&mut StdRng::seed_from_u64(it), false));
+    let history = histories.find(|it| it.backup.len() == 2).unwrap();
+    let mut given = Given::store(&history);
+    given.events.clear();
+    let (early_ms, late_ms) = (given.recent_after_ms - 1, history.end_ms);
+    for (shard, transfer, step, at_ms) in [
+        (0, &funding, Step::Debited(0), late_ms),
+        (1, &funding, Step::Credited, early_ms),
+        (1, &forced, Step::Completed, early_ms),
+    ] {
+        let events = given.events.entry(shard).or_default();
+        let number = given.shared[usize::from(shard)] + 1 + events.len() as u64;
+        let (transfer, downgraded) = (transfer.clone(), Default::default());
+        let fact =
+            Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0, downgraded };
+        events.push(Record { number, at_ms, fact });
+    }
+    let mut restored = Restored::new(&history.backup, 0);
+    given.run(&mut restored, Mode::PastGaps, usize::MAX).unwrap();
+    let [is_funded, is_forced] =
+        [funding, forced].map(|it| status(&restored.shards, &it.part_id()).is_some());
+    assert!(is_funded || !is_forced, "a wallet that never owed is in debt");
+}
+
 /// Bugs 646 and 707.
 #[test]
 fn a_recent_refund_stands_only_with_its_payment() {

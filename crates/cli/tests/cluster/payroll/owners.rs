@@ -325,6 +325,25 @@ async fn nor_does_that_run_pay_such_a_row_from_another_payer_or_under_another_ke
     assert_eq!(finals(&bureau.0, 2).await, [120, 7_000]);
 }
 
+/// Bug 724.
+#[tokio::test]
+async fn nor_if_that_row_has_been_corrected_too() {
+    let bureau = Bureau::new().await;
+    bureau.0.run("wallet open 91").await.says(0, "");
+    bureau.0.run("issue --to 91 --amount 10000 --key funds").await.says(0, "");
+    bureau.0.run("transfer --from 90 --to 900001 --amount 30 --key a1").await.says(0, "");
+    let pay = async |row: &str, payer| {
+        let text = format!("to,amount,key,reference\n900001,{row}\n900002,5000,a2,\n");
+        bureau.0.run(&File::new().pay(&text, &format!("--from {payer} --key jan --owner 1"))).await
+    };
+    pay("30,a1,", 90).await.says(3, "insufficient_funds");
+    for corrected in ["35,a1,", "30,a1,January"] {
+        pay(corrected, 91).await.says(3, "row 1");
+        assert_eq!(finals(&bureau.0, 2).await, [30, 0]);
+    }
+    pay("30,a1,", 91).await.says(0, "paid now: 1 row");
+}
+
 /// Bug 709.
 #[tokio::test]
 async fn a_try_that_forgot_its_owner_and_paid_nobody_does_not_stop_the_right_one() {
