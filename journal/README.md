@@ -874,3 +874,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [722](bugs/bug-722-a-snapshot-hides-a-survivors-last-commits.md) | A snapshot hides a restarted survivor's last commits from the store (open) |
 | [724](bugs/bug-724-corrected-row-was-paid-again.md) | A program's row was paid again once its payer and its amount were corrected |
 | [725](bugs/bug-725-fast-clock-orphans-a-refund.md) | With a fast clock, a recovery applies a refund without its payment (open) |
+| [726](bugs/bug-726-program-paid-between-two-tries.md) | A row that a program paid between two tries of a payroll is paid again from a new payer (open) |

@@ -11,6 +11,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A payment loses its place unseen](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 673](bug-673-later-row-passed-a-refused-row.md) | `a_payment_that_is_put_off_in_doubt_is_not_passed_unseen` |
 | [A resent batch loses its places](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 677](bug-677-stale-withdrawal.md) | `nor_that_of_the_same_gateways` |
 | [A recovery applies a refund without its payment](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 725](bug-725-fast-clock-orphans-a-refund.md) | `nor_does_one_that_only_a_fast_clock_makes_older_than_its_funding` |
+| [A program pays a row between two tries of a payroll](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 726](bug-726-program-paid-between-two-tries.md) | `nor_if_the_program_has_paid_that_row_since_the_last_try` |
 | [A row takes another batch's money](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 676](bug-676-trial-took-another-batchs-money.md) | `a_trial_leaves_a_later_batchs_money_although_that_batchs_row_is_late` |
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |

@@ -344,6 +344,23 @@ async fn nor_if_that_row_has_been_corrected_too() {
     pay("30,a1,", 91).await.says(0, "paid now: 1 row");
 }
 
+/// Bug 726.
+#[tokio::test]
+#[should_panic(expected = "the program and the run have both paid")]
+async fn nor_if_the_program_has_paid_that_row_since_the_last_try() {
+    let bureau = Bureau::new().await;
+    bureau.0.run("wallet open 91").await.says(0, "");
+    bureau.0.run("issue --to 91 --amount 10000 --key funds").await.says(0, "");
+    let pay = async |payer| {
+        let text = "to,amount,key\n900001,30,a1\n900002,5000,a2\n";
+        bureau.0.run(&File::new().pay(text, &format!("--from {payer} --key jan --owner 1"))).await
+    };
+    pay(90).await.says(3, "insufficient_funds");
+    bureau.0.run("transfer --from 90 --to 900001 --amount 30 --key a1").await.says(0, "");
+    pay(91).await;
+    assert_ne!(finals(&bureau.0, 2).await[0], 60, "the program and the run have both paid");
+}
+
 /// Bug 709.
 #[tokio::test]
 async fn a_try_that_forgot_its_owner_and_paid_nobody_does_not_stop_the_right_one() {
