@@ -19,3 +19,5 @@
 **Cost.** A status makes one request to the gateway of each machine that has a slow or silent replica, and takes up to 0.2 s longer if a machine is dead. `/healthz` tells anybody that the disk is full.
 
 **What is left.** A machine that runs no gateway still looks missing while it loads.
+
+**A probe was changed.** `shards_go_on_without_lost_machines_and_take_them_back` failed after this fix. Its power cut left the gateways of the lost machines running, so the status took those machines to have returned. It now ends those gateways too, and demands the same.

@@ -56,6 +56,10 @@ def cut_power(it, *dead):
 @alone("D81 D84", replicas=5, settings=STEADY)
 def shards_go_on_without_lost_machines_and_take_them_back(it):
     with Traffic(it) as traffic:
+        # A machine without power has no gateway either. One that answers shows that its machine has returned.
+        for gateway in it.cluster.gateways:
+            if gateway.machine in ("m1", "m2"):
+                gateway.kill()
         cut_power(it, "m1", "m2")
         until(lambda: "tollgate lost m1 m2" in it.cluster.operate("status").stdout, "the status named the command")
         assert (done := declare_lost(it, "m3", "m1", "m2")).returncode == 0, done
