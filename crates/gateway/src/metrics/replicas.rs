@@ -158,13 +158,12 @@ impl Relay {
             let is_away = status.leader.is_some() && self.cluster.is_away(status.node);
             metric.encode_family(&labels(status.node))?.encode_gauge(&u32::from(is_away))?;
         }
-        let help = "The part of its server's memory budget for books that is filled. At 1 its shard refuses new wallets";
+        let help = "The part of its server's memory budget for books that is filled. At 1 its shard refuses new wallets. It is 0 for a server of one replica, which has no such limit";
         let (mut metric, used) =
             (gauge(out, "budget_used", help)?, capacity::budgets_used(&self.survey));
         for node in self.survey.up().map(|it| it.node) {
-            if let Some(used) = capacity::machine(&self.survey, node).and_then(|it| used.get(it)) {
-                metric.encode_family(&labels(node))?.encode_gauge(used)?;
-            }
+            let used = capacity::machine(&self.survey, node).and_then(|it| used.get(it));
+            metric.encode_family(&labels(node))?.encode_gauge(used.unwrap_or(&0.0))?;
         }
         self.encode_part(out, LEADER_GAUGES, |status| status.leader.as_ref())?;
         self.encode_part(out, STORE_GAUGES, |status| status.store.as_ref())
