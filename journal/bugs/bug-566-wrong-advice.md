@@ -21,3 +21,4 @@
 **What is left.** A machine that runs no gateway still looks missing while it loads.
 
 **A probe was changed.** `shards_go_on_without_lost_machines_and_take_them_back` failed after this fix. Its power cut left the gateways of the lost machines running, so the status took those machines to have returned. It now ends those gateways too, and demands the same.
+A second reader (a model) found it as strict, and named two more costs of the fix. If a server never starts while its gateway answers, the status says to wait until that machine is stopped. Until then it does not offer `lost` for a dead machine of the same shard either.
