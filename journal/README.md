@@ -876,3 +876,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [725](bugs/bug-725-fast-clock-orphans-a-refund.md) | With a fast clock, a recovery applies a refund without its payment (open) |
 | [726](bugs/bug-726-program-paid-between-two-tries.md) | A row that a program paid between two tries of a payroll is paid again from a new payer (open) |
 | [727](bugs/bug-727-alert-named-a-missing-series.md) | An alert named a series that servers of one replica lacked |
+| [728](bugs/bug-728-test-met-an-earlier-combiner.md) | A test of the Python client met an earlier test's combiner |

@@ -21,6 +21,7 @@ from tollgate import (
     Client,
     Payment,
     TollgateError,
+    _client,
     _combiner,
     _direct,
     _sender,
@@ -47,6 +48,8 @@ def gateway():
 @pytest.fixture
 def combining(monkeypatch):
     """Has threads' calls combined, however slow the machine is."""
+    # An earlier test's combiner may be resting, or about to end, and would then hand a call back.
+    _client._combiner_of.cache_clear()
     for name, value in {"_CALLS_MIN": 1, "_RECENT_S": inf, "_REST_S": 0, "_IDLE_S": 0.01}.items():
         monkeypatch.setattr(_combiner, name, value)
 
